@@ -18,8 +18,9 @@ import (
 
 // isReplicatedEntry implements storage.Options.IsReplicatedEntry. Every other kind records
 // the host's own state or a promise to a peer, such as a vote, and so must not be forgotten.
+// A scan supplies a lost allocator.EntryPass again.
 func isReplicatedEntry(kind env.EntryKind) bool {
-	return kind&env.ComponentMask == env.ReplicaEntries || kind == changecount.EntryPeerCounts || kind == joiners.EntryJoiner
+	return kind&env.ComponentMask == env.ReplicaEntries || kind == changecount.EntryPeerCounts || kind == joiners.EntryJoiner || kind == allocator.EntryPass
 }
 
 // checkDisplacement implements storage.Options.CheckDisplacement.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/changecount"
@@ -23,6 +24,7 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 		env.ReplicaEntries:          storage.IntactWithoutMirror,
 		changecount.EntryPeerCounts: storage.IntactWithoutMirror,
 		joiners.EntryJoiner:         storage.IntactWithoutMirror,
+		allocator.EntryPass:         storage.IntactWithoutMirror,
 		env.NodeEntries:             storage.StateArchived,
 		verification.EntryDeferral:  storage.StateArchived,
 		env.AllocatorEntries:        storage.StateArchived,

@@ -144,7 +144,7 @@ func (s *namespaceScanner) readNamespaces(ticket allocator.ScanTicket) gate.Scan
 		},
 		IsAssigned: newPredicate(ticket.Assigned), IsGated: newPredicate(ticket.Gated),
 	}
-	for _, entry := range ticket.Located {
+	for _, entry := range ticket.Attachable {
 		converted.Releases = append(converted.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
 	}
 	isSearchPending := ticket.IsExhaustive && !ticket.IsSearchAwaited

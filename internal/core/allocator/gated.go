@@ -209,11 +209,14 @@ func (a *Allocator) addGated(released *Allocation) {
 // logsPasses reports whether the log has cluster version 4, from which it has a change count.
 func (a *Allocator) logsPasses() bool { return a.changes.count > 0 }
 
-// logPass keeps a restart from taking entry for an address that a paused virtual machine may have. No request
-// waits for the log entry, whose loss only prolongs the gate.
+// logPass keeps a restart from attributing the address of entry to its former holder. No request waits for the log
+// entry, whose loss only prolongs the gate. It returns the sequence to sync if a paused virtual machine could be that
+// holder. Any other pass is saved with the next change, and so before the address can go to another host.
 func (a *Allocator) logPass(entry gatedEntry) (sequence uint64) {
-	if entry.isUnlocated && entry.ReleasedID != "" && !entry.hasPassed && a.logsPasses() {
-		return a.log.Append(entryPass, encodeOffset(a.buffer[:0], entry.Offset))
+	if entry.ReleasedID != "" && !entry.hasPassed && !entry.wasSearched && a.logsPasses() {
+		if sequence := a.log.Append(entryPass, encodeOffset(a.buffer[:0], entry.Offset)); entry.isUnlocated {
+			return sequence
+		}
 	}
 	return 0
 }

@@ -21,9 +21,12 @@ const (
 	entryDisown
 	// entryChangeCount is a count of 8 bytes and a countingState, from cluster version 4.
 	entryChangeCount
-	// entryPass is an offset that has passed the gate after a release without a namespace, from cluster version 4.
+	// entryPass is an offset that has passed the gate after a release, from cluster version 4.
 	entryPass
 )
+
+// EntryPass is the only entry of the allocator that records no change. Its loss only prolongs the gate.
+const EntryPass = entryPass
 
 const offsetBytes = 4
 
@@ -120,7 +123,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	deferred := a.free.deferred.CopyIntersection(&a.free.withheld.delayed)
 	released := slices.Concat(a.free.delayed.ToArray(), deferred.ToArray(), a.free.pinned.ToArray(), gated.ToArray())
 	for offset, entry := range a.gated.entries {
-		if entry.ReleasedID != "" && (!entry.hasPassed || entry.configurationTimeout > 0) {
+		if entry.ReleasedID != "" && !entry.wasSearched && (!entry.hasPassed || entry.configurationTimeout > 0) {
 			attributes := Attributes{Namespace: entry.Namespace, ConfigurationTimeout: entry.configurationTimeout}
 			located = append(located, Allocation{ID: entry.ReleasedID, Offset: offset, Attributes: attributes, Boot: entry.boot})
 		}

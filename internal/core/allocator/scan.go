@@ -14,6 +14,8 @@ const scanBatchSize = 128
 type ScanTicket struct {
 	// Located holds the gated addresses whose namespace was recorded during this boot.
 	Located []GatedAddress
+	// Attachable holds those of Located that their namespace may still hide. The others had passed the gate before a restart.
+	Attachable []GatedAddress
 	// Unlocated holds the other gated addresses that a virtual machine may have.
 	Unlocated []block.Offset
 	// Assigned holds the allocated addresses, and the gated ones that an ID has released. Gated holds all gated ones.
@@ -128,6 +130,9 @@ func (a *Allocator) describeGated(batchedCount int) ScanTicket {
 			}
 			if entry.Namespace.IsKnown() && entry.boot == a.boot {
 				ticket.Located = append(ticket.Located, entry.GatedAddress)
+				if !entry.wasSearched {
+					ticket.Attachable = append(ticket.Attachable, entry.GatedAddress)
+				}
 			}
 		}
 	}

@@ -17,13 +17,14 @@ func (a *Allocator) MarkStarting(id string, timeout time.Duration) {
 	}
 }
 
-// ListStarting returns the timeout of MarkStarting for each gated address that was marked during this boot.
+// ListStarting returns the timeout of MarkStarting for each gated address that was marked during this boot. It omits
+// one that has passed the gate, and one that another host owns, because a log below cluster version 4 records no pass.
 func (a *Allocator) ListStarting() map[block.Offset]time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	timeouts := map[block.Offset]time.Duration{}
 	for offset, entry := range a.gated.entries {
-		if entry.configurationTimeout > 0 && entry.boot == a.boot {
+		if entry.configurationTimeout > 0 && entry.boot == a.boot && !entry.wasSearched && a.owned.Contains(offset) {
 			timeouts[offset] = entry.configurationTimeout
 		}
 	}

@@ -43,7 +43,7 @@ func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: append([]allocator.Namespace{own}, h.Kernel.Sandboxes...), Host: own, Sandboxes: h.Kernel.Sandboxes}
 	scan.IsSearchPending, scan.Restriction = ticket.IsExhaustive && h.Kernel.IsSearchPending, h.Kernel.Restriction
-	for _, entry := range ticket.Located {
+	for _, entry := range ticket.Attachable {
 		if h.Kernel.hasAddress(entry.Offset) {
 			scan.Attached = append(scan.Attached, entry.Offset)
 		}

@@ -48,6 +48,8 @@ var gateMutations = []Mutation{
 	removeGuestRule("busy-guest-loses-address", "if guest.IsCurrent && (isLong", "if (isLong"),
 	removeGuestRule("stalled-guest-loses-address", "(isLong || len(guest.Addresses) > 0)", "(isLong || true)"),
 	removeGuestRule("resumed-guest-keeps-candidates", " || guest.ReadCount != tap.latest.ReadCount", ""),
+	removeTestedRule("restart-trusts-disowned-release", Test{"internal/core/allocator", "TestRestartChecksTheNamespace"},
+		Edit{"core/allocator/scan.go", "if !entry.wasSearched {", "if !entry.wasSearched && a.owned.Contains(entry.Offset) {"}),
 	removeScanRule("scan-lists-mounts-late", "mounts.go", "ids := t.listedIDs", "ids := t.listMountIDs()"),
 	removeScanRule("scan-ignores-lost-events", "events.go", "isComplete = false\n", ""),
 }
