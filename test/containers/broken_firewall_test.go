@@ -50,11 +50,13 @@ func TestDeleteKeepsItsRecordWhileAFirewallWithItsRulesFails(t *testing.T) {
 		"iptables": func(t *testing.T, publish func()) {
 			publish()
 			breakProgram(t, "iptables")
+			writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\n")
 		},
 		"nft": func(t *testing.T, publish func()) {
 			installNFTablesPortmap(t)
 			publish()
 			breakProgram(t, "nft")
+			writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\n")
 		},
 		"repetition with the other backend": func(t *testing.T, publish func()) {
 			publish()
@@ -69,7 +71,6 @@ func TestDeleteKeepsItsRecordWhileAFirewallWithItsRulesFails(t *testing.T) {
 				_, call := newVethContainer(t, "web")
 				call.fields = portMappings
 				publishAndBreak(t, func() { host.addContainer(call) })
-				writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\n")
 				host.deleteContainer(call)
 				require.Len(t, portrecord.ListRecords(host.runtimeDirectory), 1)
 			})

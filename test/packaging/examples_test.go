@@ -115,7 +115,7 @@ func listSelectors(text string) []string {
 
 func TestChartRefusesAMemoryLimitWithAWrongUnit(t *testing.T) {
 	prerequisite.RequirePrograms(t, "helm")
-	for limit, isRefused := range map[string]bool{"256m": true, "256": true, "256Mi": false, "0.5G": false, "268435456": false, "1e9": false, "0": false} {
+	for limit, isRefused := range map[string]bool{"256m": true, "256": true, "256Mi": false, "0.5G": false, "268435456": false, "1e9": false, "1Ei": false, "0": false} {
 		output, err := exec.Command("helm", "template", getSourcePath(t, "packaging/kubernetes/chart"), "--set", "image.repository=ringlet,resources.limits.memory="+limit).CombinedOutput()
 		if isRefused {
 			require.Contains(t, string(output), "resources.limits.memory is "+limit)
