@@ -6,10 +6,10 @@
 
 **Cause.** Only a state in the same directory was checked for allocations and votes. A mirror of another state was deleted.
 
-**Fix.** Every adoption applies that check to the mirror too, and then sets it aside. A start at the new path despite the refusal sets both states aside, as after any change of `data-dir`. After a further reboot no trace of the other directory remains, and its identity keeps its addresses until it is reclaimed. An adoption is then a false declaration that this is the newest state, which is K12.
+**Fix.** Every adoption applies that check to the mirror too, and then sets it aside. A start at the new path despite the refusal sets both states aside, as after any change of `data-dir`. A further reboot removes the mirror. That was first thought to leave no trace of the other directory, but the moved state has a hash of its previous path. If that is the default data directory, an adoption now checks the state there.
 
-**Test.** `TestAdoptStateChecksTheStateThatHasServedAtAnotherPath`, and the mutation `adoption-drops-served-state`.
+**Test.** `TestAdoptStateChecksTheStateThatHasServedAtAnotherPath`, `TestAdoptStateChecksTheStateThatServedAtTheDefaultPathBeforeAReboot`, and the mutation `adoption-drops-served-state`.
 
 **Cost.** The operator must first release that identity's allocations, and run `leave` if it is a voter.
 
-**Still open.** `TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot` shows the adoption after a further reboot, and is expected to fail.
+**Still open.** The hash does not reveal any other previous path. Storing the path would change a format, and was not built. `TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot` shows the adoption after a further reboot, and is expected to fail.

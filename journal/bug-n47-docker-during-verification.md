@@ -10,4 +10,4 @@ A model acting as a tester found it. Docker never repeats a refused start.
 
 **Cost.** Such a request can exceed 2 s. A host that ends as `unconfirmed` still refuses it.
 
-**Remainder.** Its expected failure is `TestDockerStartSucceedsOnACutOffHostAfterALongDowntime`.
+**Remainder.** That refusal is [K18](bug-k18-rebooted-host-refuses.md), which has the proof. Its expected failure is `TestDockerStartSucceedsOnACutOffHostAfterALongDowntime`.

@@ -86,7 +86,8 @@ func (app *application) addOfflineAction(command *cobra.Command, action func(sto
 			return fmt.Errorf("%s belongs to user ID %d; run this command as the daemon's user, and make that user the owner", options.DataDirectory, owner)
 		}
 		options.RuntimeDirectory = app.runtimeDirectory
-		options.IsDefaultDirectory = options.DataDirectory == command.Flag(dataDirectoryFlag).DefValue && !command.Flags().Changed(dataDirectoryFlag)
+		options.DefaultDirectory = command.Flag(dataDirectoryFlag).DefValue
+		options.IsDefaultDirectory = options.DataDirectory == options.DefaultDirectory && !command.Flags().Changed(dataDirectoryFlag)
 		if err := action(options); err != nil {
 			return err
 		}

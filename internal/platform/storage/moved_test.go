@@ -48,6 +48,24 @@ func TestAdoptStateChecksTheStateThatHasServedAtAnotherPath(t *testing.T) {
 	host.openStore(IntactWithoutMirror)
 }
 
+func TestAdoptStateChecksTheStateThatServedAtTheDefaultPathBeforeAReboot(t *testing.T) {
+	host := startHost(t)
+	movedEntries := host.expected
+	host.rebootMachine()
+	host.runScript("mv data data2")
+	host.openStore(Fresh)
+	host.saveEntries(1)
+	host.rebootMachine()
+	host.options.DefaultDirectory = host.options.DataDirectory
+	host.options.DataDirectory += "2"
+	require.ErrorContains(t, AdoptState(host.options), "another state has served since the move")
+
+	host.options.CheckAbandon = permitAbandon
+	require.NoError(t, AdoptState(host.options))
+	host.expected = movedEntries
+	host.openStore(IntactWithoutMirror)
+}
+
 // continueAtAnotherPath returns a stopped host, and the options of the outdated copy that it has left behind.
 func continueAtAnotherPath(t *testing.T) (*testHost, Options) {
 	host := startHost(t)

@@ -60,6 +60,23 @@ func (d *directories) abandonServedState(known ...inspection) error {
 	return d.archiveMirror(mirror, causeDisplaced, "the operator adopted the state in "+d.dataDirectory)
 }
 
+// checkPreviousDirectory applies Options.CheckAbandon to another state in candidatePath, if moved was written there.
+// A state records only a hash of its path, so the caller has to supply the candidate.
+func (d *directories) checkPreviousDirectory(moved inspection, candidatePath string) error {
+	resolvedPath, _ := filepath.EvalSymlinks(candidatePath) // A missing directory has no state.
+	if candidatePath == "" || resolvedPath == "" || hashIdentifier(resolvedPath) != moved.contents.Header.Binding.PathHash {
+		return nil
+	}
+	later, _ := d.inspectState(resolvedPath) // An unreadable state has no entries.
+	if later.contents.State.Sequence == 0 || later.contents.Header.StateID == moved.contents.Header.StateID {
+		return nil
+	}
+	if err := d.checkAbandon(stateFrames{snapshot: later.contents.State}.visitEntries); err != nil {
+		return fmt.Errorf("another state has served since the move: %w. Do that with data-dir set to %s, and then repeat this command unchanged", err, candidatePath)
+	}
+	return nil
+}
+
 // syncMove makes the operator's move durable at both ends, so that a power loss cannot bring back the previous directory.
 func (d *directories) syncMove(current location) {
 	for _, path := range []string{current.ResolvedPath, current.Path, d.location.ResolvedPath, d.location.Path} {

@@ -110,6 +110,9 @@ func AdoptState(options Options) error {
 		if err := w.checkAdoptable(current); err != nil {
 			return err
 		}
+		if err := w.checkPreviousDirectory(current, options.DefaultDirectory); err != nil {
+			return err
+		}
 		if err := w.abandonServedState(current); err != nil {
 			return err
 		}
@@ -275,6 +278,9 @@ func (w *writer) adoptArchive(directory string, current inspection, options Opti
 	}
 	if err := w.checkAbandon(stateFrames{snapshot: current.contents.State}.visitEntries); err != nil {
 		return fmt.Errorf("cannot replace the current state with the one in %s: %w", directory, err)
+	}
+	if err := w.checkPreviousDirectory(archived, options.DefaultDirectory); err != nil {
+		return err
 	}
 	if err := w.abandonServedState(current, archived); err != nil {
 		return err

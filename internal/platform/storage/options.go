@@ -51,6 +51,8 @@ type Options struct {
 	IsDiskLost bool
 	// IsDefaultDirectory means that no setting has named DataDirectory, so Reset refuses it if no daemon has used it.
 	IsDefaultDirectory bool
+	// DefaultDirectory is the data directory of a daemon without that setting. It may be empty.
+	DefaultDirectory string
 
 	// paddingSize defaults to defaultPaddingSize. Crash tests reduce it, because
 	// they copy the files thousands of times.
