@@ -132,6 +132,10 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		if !isUsable || len(unprotected) == maxUnprotectedCount {
 			continue
 		}
+		// No owner gives such an address to a container, so it needs neither a gate nor the answer to a claim.
+		if reservation, _ := next.LookupReservation(offset); reservation.IsShared {
+			continue
+		}
 		// During an import, the gate omits the usable addresses of the host's own interfaces.
 		_, wasUsable := plan.ToUsableOffset(address)
 		_, isGated := a.local.LookupGated(offset)

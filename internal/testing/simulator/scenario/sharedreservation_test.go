@@ -358,3 +358,33 @@ func dropClaimRequests(message *simulator.Message) {
 		message.Deliver()
 	}
 }
+
+func TestSharedGatewayThatAHostGetsAfterTheLossOfItsOwnerDoesNotBlockReclaim(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startMigratedHosts()
+		gateway := s.shareAddress("interface", hosts[0], hosts[1])
+		s.SharedGateways.Add(gateway)
+		destroyedIDs := simulator.DestroyHosts(hosts[0])
+		hosts[2].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		s.NoError(hosts[1].Reclaim(true, destroyedIDs...).Wait().Err)
+		s.Error(hosts[1].Claim(gateway).Wait().Err)
+	})
+}
+
+func TestSharedGatewayWhoseClaimHasNoAnswerDoesNotBlockRecover(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		surviving, lost := s.AddHosts("a", 3), s.AddHosts("b", 3)
+		s.Bootstrap()
+		gateway := s.shareAddress("interface", lost[0], lost[1])
+		s.SharedGateways.Add(gateway)
+		simulator.DestroyHosts(lost...)
+		surviving[1].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		s.InterceptMessage = dropClaimRequests
+		s.NoError(surviving[0].Recover().Wait().Err)
+		s.RunFor(time.Minute)
+		owner := s.FindHost(surviving[0].Node.Replica.Ring().Lookup(gateway).Owner.Node)
+		s.ErrorIs(owner.Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
+	})
+}

@@ -1,0 +1,13 @@
+# N411: a shared gateway blocked `recover` for good
+
+**Found by.** The campaign, in 1 of 100,000 schedules (seed 684003419 at commit f0436cbf). It was not run on real daemons.
+
+**Symptom.** The owner of a released shared gateway was leaving when its site was closed. Every `recover` was then refused, because that host's interface had the address.
+
+**Cause.** A host took the address for shared only while it owned it, or after the owner had answered its claim ([N187](bug-n187-shared-gateway.md)). The leaver had given the address up, and no owner could answer before the recovery. A host that got the gateway after the loss of its owner blocked `recover` and `reclaim` in the same way.
+
+**Fix.** A host does not report an address as unprotected if its reservation has the mark of a shared one, and keeps it after the command. No owner gives such an address to a container. `check` still uses the owner's answer, so it still finds a container that already has the address.
+
+**Tests.** `TestSharedGatewayWhoseClaimHasNoAnswerDoesNotBlockRecover` and `TestSharedGatewayThatAHostGetsAfterTheLossOfItsOwnerDoesNotBlockReclaim`. The seed passes at that commit with this fix alone.
+
+**Cost.** None. Below cluster version 4 the reservation has no mark and a request can name the address, so the refusal is needed there.
