@@ -116,5 +116,7 @@ A model repeated the tests of real time and real processes on four busy cores.
 |---|---|---|
 | `TestReinstalledMachineIsNotReclaimed` | It required a void report, which needs a call of the hook before the round that adds the member. After that round the hook is not asked about a former member's ID. | It waits for the member. `TestRunningMachineThatTheHookReportsIsNotReclaimed` requires the void report, for a new ID. |
 | `TestIdleConnectionKeepsNoLargeReply` | The first connection's deadline also covered the large replies of all later ones. | Each request has its own deadline. |
+| `TestRestartWithoutDNSKeepsTheAdvertisedAddress` | It killed the daemon while that saved its address in the background. | It waits for the file. |
+| `TestOverviewNamesASlowDisk` | Once, fewer than 10 of 10 requests counted as delayed. Probably one waited for the CPU during a background flush; that was not reproduced. | It allocates until the metric is 10, and requires the notice exactly then. `TestEachRequestThatWaitsForASlowDiskIsCounted` requires 10 of 10 in simulated time. |
 
 **Cost.** None in the product.

@@ -28,14 +28,14 @@ import (
 const promisedRefusalTime = 2 * time.Second
 
 // startUnconnectedInstance returns an instance without sockets, which would stop the clock of package synctest.
-func startUnconnectedInstance(t *testing.T) (*instance, *crashfs.FileSystem) {
+func startUnconnectedInstance(t *testing.T, cidr string) (*instance, *crashfs.FileSystem) {
 	disk, logger := crashfs.New(1), slog.New(slog.DiscardHandler)
 	config := &Config{Storage: storage.Options{
 		DataDirectory: "/data", RuntimeDirectory: "/run", FileSystem: disk, Machine: storage.MachineIdentity{MachineID: "machine", BootID: "boot"},
 	}}
 	store, _, err := storage.Open(config.Storage)
 	require.NoError(t, err)
-	config.Block, err = block.New(netip.MustParsePrefix("10.32.0.0/30"), netip.Addr{}, nil)
+	config.Block, err = block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	require.NoError(t, err)
 	i := &instance{config: config, logger: logger, metrics: newRequestMetrics(), loop: eventloop.Start(), store: store}
 	t.Cleanup(func() {
@@ -86,7 +86,7 @@ func (l *pipeListener) putAllocation(t *testing.T, id string) string {
 
 func TestEveryRefusalMeetsThePromisedTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		i, disk := startUnconnectedInstance(t)
+		i, disk := startUnconnectedInstance(t, "10.32.0.0/30")
 		d, listener := &Daemon{logger: i.logger}, &pipeListener{connections: make(chan net.Conn)}
 		d.current.Store(i)
 		stopServer := d.newLocalServer().Start(listener)

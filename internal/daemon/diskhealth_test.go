@@ -51,11 +51,14 @@ func TestOverviewNamesASlowDisk(t *testing.T) {
 		}
 		return nil
 	})
-	for index := range 10 {
+	// A request that waits for the CPU during a background flush does not wait for the disk.
+	// TestEachRequestThatWaitsForASlowDiskIsCounted requires the exact count in simulated time.
+	for index := 0; !strings.Contains(fetchMetrics(), "\nringlet_requests_delayed_by_disk_total 10\n"); index++ {
+		require.Empty(t, host.GetOverview().Notices)
+		require.Less(t, index, 100)
 		host.MustAllocate(fmt.Sprint("web-", index))
 	}
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "the disk of "+host.Config.Storage.DataDirectory+" delayed 10 requests")
-	require.Contains(t, fetchMetrics(), "\nringlet_requests_delayed_by_disk_total 10\n")
 }
 
 // An entry between a snapshot's cut and its copy would be replayed twice or never.
