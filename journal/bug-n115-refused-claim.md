@@ -13,3 +13,5 @@ Replacing the holder in one step was not chosen, because it would bypass the gat
 **Cost.** None.
 
 **Remainder.** The release and the claim share one sync, so [the proof of K16](bug-k16-refused-allocation-after-reboot.md) applies: after a power loss, a refused replacement equals a successful one. Without one, an attempt let the rollback restore the holder. It passed the test below, but gave a worse answer: when the claim's sync timed out and then completed, a lookup reported the holder as durably released, and the rollback brought it back. It was discarded. The holder has been shown to be gone, so no address is used twice. Its expected failure is `TestClaimThatIsNotSavedKeepsTheHolder`.
+
+**The tester's script.** It later failed even without its trigger, because an unconfirmed host now returns no address. With `confirm-state` before its last request, it passes, and it still shows the bug on a80d4a5.

@@ -43,6 +43,7 @@ func (i *instance) startGC() error {
 		return err
 	}
 	config.RunDirectory, config.DataDirectory = filepath.Dir(runtimeDirectory), i.config.Storage.DataDirectory
+	config.CheckAllocationsUsable = i.node.CheckAllocationsUsable
 	collector := gc.NewCollector(i.runtimes.gcStore, config, i.logger)
 	i.runtimes.collector.Store(collector)
 	// Prometheus sees the first failure only if the counter starts at zero.

@@ -33,8 +33,8 @@ func (h *host) getCounter(name string) int {
 
 // awaitCollections waits until the collector has run more often than the absence of fastCollection lasts.
 func (h *host) awaitCollections() {
-	expected := h.getCounter("gate.scans") + 6
-	waitUntil(h.t, "the daemon has scanned six times", func() bool { return h.getCounter("gate.scans") >= expected })
+	expected := h.getCounter("gate.scans") + 8
+	waitUntil(h.t, "the daemon has scanned eight times", func() bool { return h.getCounter("gate.scans") >= expected })
 }
 
 // destroyNamespace unmounts a namespace to which a scan has given a peer ID, and waits until

@@ -32,6 +32,8 @@ type CollectorConfig struct {
 	Named Source
 	// IsDryRun counts suspected leaks, and releases nothing.
 	IsDryRun bool
+	// CheckAllocationsUsable, if not nil, returns an error while the host refuses a container that returns. That time is no absence.
+	CheckAllocationsUsable func() error
 }
 
 // Collector releases the allocations of containers that are gone. It never releases
@@ -47,9 +49,9 @@ type Collector struct {
 	// mutex guards the other fields.
 	mutex        sync.Mutex
 	observations *observations
-	// aliveAt holds the last time at which each allocation was in use or listed.
-	aliveAt   map[string]time.Duration
-	nextRunAt time.Duration
+	// absenceByID holds, for each container that the run at judgedAt has found missing, how long the runs have observed that.
+	absenceByID         map[string]time.Duration
+	judgedAt, nextRunAt time.Duration
 }
 
 // NewCollector returns a collector with the observations saved in config.DataDirectory.
@@ -123,15 +125,20 @@ func (c *Collector) findLeaks(ctx context.Context, allocations []allocator.Alloc
 		return Report{}, err
 	}
 	verdicts, err := c.askRuntimes(ctx, candidates)
-	report, aliveAt := Report{Released: []Candidate{}}, make(map[string]time.Duration, len(candidates))
+	report, absenceByID := Report{Released: []Candidate{}}, map[string]time.Duration{}
+	// In a longer gap, as during a pause or failed scans, a container may have returned or been refused.
+	observedDuration := min(now-c.judgedAt, 2*c.config.Interval+ObservationInterval)
+	canReturn := c.config.CheckAllocationsUsable == nil || c.config.CheckAllocationsUsable() == nil
 	for _, candidate := range candidates {
-		aliveAt[candidate.ID] = max(c.aliveAt[candidate.ID], now-candidate.Age)
-		if (candidate.IsInUse && !candidate.IsDetached) || verdicts[candidate.ID] == listed {
-			aliveAt[candidate.ID] = now
+		if isAlive := (candidate.IsInUse && !candidate.IsDetached) || verdicts[candidate.ID] == listed; !isAlive && canReturn {
+			absenceByID[candidate.ID] = 0
+			if absence, wasMissing := c.absenceByID[candidate.ID]; wasMissing {
+				absenceByID[candidate.ID] = min(absence+observedDuration, candidate.Age)
+			}
 		}
-		policy.judgeCandidate(&report, candidate, verdicts[candidate.ID], now-aliveAt[candidate.ID])
+		policy.judgeCandidate(&report, candidate, verdicts[candidate.ID], absenceByID[candidate.ID])
 	}
-	c.aliveAt = aliveAt
+	c.absenceByID, c.judgedAt = absenceByID, now
 	c.suspectCount.Store(int64(report.SuspectedCount + len(report.Released)))
 	return report, err
 }

@@ -100,6 +100,14 @@ func (f *collectorFixture) countHeldAfter(duration time.Duration) int {
 	return len(f.host.ListIDs())
 }
 
+// countHeldAfterRuns collects once per Interval, until duration after the first of those runs.
+func (f *collectorFixture) countHeldAfterRuns(duration time.Duration) int {
+	for range duration / f.config.Interval {
+		f.countHeldAfter(f.config.Interval)
+	}
+	return f.countHeldAfter(f.config.Interval)
+}
+
 // Over 50 restarts without a DEL, sandboxes get new IDs, while containers of
 // Podman and Nomad on the same network keep theirs.
 func TestRuntimeFreesOnlyWhatItListed(t *testing.T) {
@@ -151,7 +159,6 @@ func TestRuntimeFreesNothingThatTheKernelShows(t *testing.T) {
 
 		f.host.NextScan = gate.Scan{}
 		f.replaceSocket(criSocketName, "malformed")
-		f.aliveAt[formatID(liveID)] = f.host.Now()
 		require.ErrorContains(t, f.collectAfter(DefaultMinAge), criSocketName)
 		require.Len(t, f.host.ListIDs(), 1)
 
@@ -192,7 +199,7 @@ func TestCollectionWithoutARuntime(t *testing.T) {
 			if f.host.NextScan = test.scan; test.reboots {
 				f.rebootHost()
 			}
-			require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+			require.Equal(t, 1, f.countHeldAfterRuns(59*time.Minute))
 			if test.isLeaked {
 				require.Equal(t, 1, f.CountSuspectedLeaks())
 			}
@@ -208,14 +215,40 @@ func TestReturningContainerRestartsTheAbsence(t *testing.T) {
 	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
 	require.Zero(t, f.CountSuspectedLeaks())
 	f.host.NextScan = gate.Scan{}
-	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	require.Equal(t, 1, f.countHeldAfterRuns(59*time.Minute))
+	require.Zero(t, f.countHeldAfter(time.Minute))
+}
+
+func TestPauseOfTheDaemonIsNoAbsence(t *testing.T) {
+	for _, endsBeforePause := range []bool{false, true} {
+		f := newCollectorFixture(t, formatID("a"))
+		f.configureFirst()
+		require.Equal(t, 1, f.countHeldAfter(0))
+		if f.host.NextScan = (gate.Scan{}); endsBeforePause {
+			require.Equal(t, 1, f.countHeldAfter(time.Minute))
+		}
+		require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+		require.Equal(t, 1, f.countHeldAfterRuns(55*time.Minute))
+		require.Zero(t, f.countHeldAfterRuns(3*time.Minute))
+	}
+}
+
+func TestTimeInWhichTheHostRefusesAReturningContainerIsNoAbsence(t *testing.T) {
+	f, refusal := newCollectorFixture(t, formatID("a")), allocator.ErrNotReady
+	f.config.CheckAllocationsUsable = func() error { return refusal }
+	f.rebootHost()
+	require.Equal(t, 1, f.countHeldAfterRuns(2*time.Hour))
+	refusal = nil
+	require.Equal(t, 1, f.countHeldAfterRuns(59*time.Minute))
 	require.Zero(t, f.countHeldAfter(time.Minute))
 }
 
 func TestUnobservedDockerAllocationNeedsDockerAndAnHour(t *testing.T) {
 	f := newCollectorFixture(t, "docker/a")
-	f.serveDocker(`{"Containers":{}}`)
-	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	for range 60 {
+		f.serveDocker(`{"Containers":{}}`)
+		require.Equal(t, 1, f.countHeldAfter(time.Minute))
+	}
 
 	f.serveDocker(`{"Containers":{}}`)
 	pidPath := filepath.Join(f.config.RunDirectory, "docker.pid")

@@ -17,7 +17,7 @@ func TestIDThatNoPluginCanSendIsNotCollected(t *testing.T) {
 	kept := []string{"cni/rack 3/router/eth0", "cni/pods//eth0", "cni/rack/router/management-address"}
 	f := newCollectorFixture(t, append(kept, formatID("gone"))...)
 	f.rebootHost()
-	require.NoError(t, f.collectAfter(2*time.Hour))
+	f.countHeldAfterRuns(2 * time.Hour)
 	require.Equal(t, kept, f.host.ListIDs())
 }
 
@@ -43,8 +43,10 @@ func TestEngineSaysNothingAboutAnotherEngine(t *testing.T) {
 	f.setAttributes("docker/web", allocator.Attributes{Name: OtherEngineName})
 	f.serveDocker(network)
 	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker))
-	f.serveDocker(network)
-	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+	for range 120 {
+		f.serveDocker(network)
+		require.Equal(t, 1, f.countHeldAfter(time.Minute))
+	}
 }
 
 func TestAuxiliaryAddressGetsItsName(t *testing.T) {
@@ -106,9 +108,9 @@ func TestAllocationInTheHostNamespaceLastsUntilAReboot(t *testing.T) {
 	f := newCollectorFixture(t, formatID("guest"))
 	f.setAttributes(formatID("guest"), allocator.Attributes{Namespace: sandbox})
 	f.host.NextScan = gate.Scan{Host: sandbox, Namespaces: []allocator.Namespace{sandbox}}
-	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+	require.Equal(t, 1, f.countHeldAfterRuns(2*time.Hour))
 	f.rebootHost()
-	require.Zero(t, f.countHeldAfter(2*time.Hour))
+	require.Zero(t, f.countHeldAfterRuns(2*time.Hour))
 }
 
 func TestNetworkListOmitsANetworkWithAnotherSubnet(t *testing.T) {

@@ -23,7 +23,7 @@ type leakPolicy struct {
 }
 
 // judgeCandidate counts candidate in report, or appends it to Released if it has leaked.
-// absence is the time since it was last requested, in use or listed.
+// absence is how long its container is known to have been missing.
 func (p leakPolicy) judgeCandidate(report *Report, candidate Candidate, runtimes verdict, absence time.Duration) {
 	isGone := candidate.isGone || runtimes == omittedByDocker
 	switch {

@@ -42,7 +42,7 @@ func TestDryRunsCountALeakAndReleaseNothing(t *testing.T) {
 	f := newCollectorFixture(t, formatID("gone"))
 	f.setAttributes(formatID("gone"), allocator.Attributes{Namespace: sandbox})
 	f.config.IsDryRun = true
-	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
+	require.Equal(t, 1, f.countHeldAfterRuns(2*time.Hour))
 	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
 	for _, heldCount := range []int{1, 0} {
 		report, err := f.CollectNow(t.Context(), f.store, Options{MinAge: DefaultMinAge, DryRun: heldCount == 1})
@@ -120,7 +120,7 @@ func TestAbsenceRunsFromTheLastListingOfAStoppedRuntime(t *testing.T) {
 	f.setAttributes(formatID(liveID), allocator.Attributes{Namespace: sandbox})
 	require.Equal(t, 1, f.countHeldAfter(2*time.Hour))
 	source.err = errDockerStopped
-	require.Equal(t, 1, f.countHeldAfter(59*time.Minute))
+	require.Equal(t, 1, f.countHeldAfterRuns(59*time.Minute))
 	require.Zero(t, f.countHeldAfter(time.Minute))
 }
 
