@@ -10,4 +10,4 @@
 
 **Test.** `TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned`.
 
-**Cost.** An address that was requested in vain is pinned if it ever reaches the host. The registration is in memory: a daemon that restarts between the request and the grant adopts the address unpinned.
+**Cost.** An address that was requested in vain is pinned if it ever reaches the host. The registration is in memory: a daemon that restarts between the request and the grant adopts the address unpinned ([N413](bug-n413-grant-after-a-restart.md)).

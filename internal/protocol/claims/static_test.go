@@ -78,6 +78,25 @@ func TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned(t *testing.T) {
 	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
 }
 
+func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := refilltest.FindLowestFree(owner) + 9
+	owner.Pause()
+	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+	host.Crash()
+	owner.Resume()
+	cluster.RunFor(time.Second)
+	host.Start()
+	cluster.RunFor(time.Minute)
+	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+	var violation error
+	if !host.Node.Allocator.IsPinned(offset) {
+		violation = fmt.Errorf("an ordinary start can get the requested offset %d", offset)
+	}
+	knownbug.ExpectFailure(t, "N413", violation)
+}
+
 func TestRefusedClaimPinsNothingAtALaterRefill(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host, owner := cluster.Hosts[0], cluster.Hosts[1]
