@@ -119,4 +119,20 @@ A model repeated the tests of real time and real processes on four busy cores.
 | `TestRestartWithoutDNSKeepsTheAdvertisedAddress` | It killed the daemon while that saved its address in the background. | It waits for the file. |
 | `TestOverviewNamesASlowDisk` | Once, fewer than 10 of 10 requests counted as delayed. Probably one waited for the CPU during a background flush; that was not reproduced. | It allocates until the metric is 10, and requires the notice exactly then. `TestEachRequestThatWaitsForASlowDiskIsCounted` requires 10 of 10 in simulated time. |
 
+## Review of the changes from ce7dadc5 to cc6a77da
+
+A model that had written none of them accepted each. It replayed seed 680074825: the refusal of `reclaim` was right, and the simulated operator had never stopped the containers. The tests of ce10fe12 had required a cluster's only host to be confirmed within one request, where P31 gives it 5 s. The old forms of `firstscan_test.go` and `agreement_test.go` still passed.
+
+## Review of the models and four test files against a80d4a5
+
+A model that had written none of them read the differences. No earlier configuration or check of a model changed.
+
+| File | Verdict |
+|---|---|
+| `model/protocol/voter.pml`, `model/plan/model.pml`, `model/closure/plan.go` | As strict: the earlier configurations keep their transitions. |
+| `model/protocol/round.pml`, `model/evidence/model.pml`, `inspection_test.go` | Stricter |
+| `gated_test.go` | As strict. Each of four mutations failed it. |
+| `agent_test.go` | It no longer reads the cluster ID from disk, because the agent saves that only after the join. `TestFirstUpgradeHasAFallbackAfterAReboot` fails if it is never saved. |
+| `test/kubernetes/evidence_test.go` | It no longer requires a reset machine with its former machine ID to become `verified`. That was the bug N4. |
+
 **Cost.** None in the product.
