@@ -18,4 +18,4 @@ A router with a reserved address had the same effect, since no single rule can c
 
 ## What remains
 
-A machine on the bridge's own link has the same route and interface as a bridged container, so no rule at this hook tells them apart. The host's allocations do not either, since another allocator's containers have none. Masquerading on every bridge that is also an uplink would bring this bug back for the containers on such a bridge. Before Linux 5.1, which cannot match a bridge, any link counts. That path was not run on such a kernel.
+A machine on the bridge's own link has the same route and interface as a bridged container, so no rule at this hook tells them apart. The host's allocations do not either, since another allocator's containers have none. A scan does find those in namespaces, but only after they have started, and no virtual machine on the bridge; rules from its results were not tried. Masquerading on every bridge that is also an uplink would bring this bug back for the containers on such a bridge. Before Linux 5.1, which cannot match a bridge, any link counts. That path was not run on such a kernel.

@@ -16,6 +16,6 @@
 
 **Failed attempt.** A pod that returns to the replaced Secret no longer had to reach a peer. The rollback then passed after every node had rebooted. But a node that had been off during a valid rotation also returned to its retired key, and was ready without any peer. `TestRollbackToARetiredKeyHaltsOnANodeThatMissedTheRotation` shows that. A split is worse than a halted rollback of a cluster that serves, so the change was dropped.
 
-**Still open.** If no node has the original key any more, the rollback halts, because its first daemon reaches no peer. All nodes then share the other key, and serve. No fix is possible without losing the check: a node that was off during a valid rotation in another Secret has the same files and peers, and there the return to the old key is wrong and would isolate it. Keep the new Secret, or copy its key into the original one. The expected failure is `TestRollbackRestoresTheKeyAfterEveryNodeHasRebooted`.
+**Still open.** If no node has the original key any more, the rollback halts, because its first daemon reaches no peer. All nodes then share the other key, and serve. No fix is possible without losing the check: a node that was off during a valid rotation in another Secret has the same files and peers, and there the return to the old key is wrong and would isolate it. The files of all nodes together do differ, but a rollout between two unrelated keys would split the cluster until its end. Keep the new Secret, or copy its key into the original one. The expected failure is `TestRollbackRestoresTheKeyAfterEveryNodeHasRebooted`.
 
 **Cost.** A field in `kubernetes-revision.json`.

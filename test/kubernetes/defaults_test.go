@@ -35,7 +35,11 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 		}},
 		{"deletion during a halted rollout", c.checkDeletedPredecessor},
 		{"upgrade", func() {
-			c.installDefaultChart("--set", "cni.configFile=20-ringlet.conflist")
+			for _, node := range c.nodes {
+				node.runCommand("touch", "/run/resolv.conf")
+			}
+			c.installDefaultChart("--set", "cni.configFile=20-ringlet.conflist",
+				"--set-json", `cni.config.plugins=[{"type": "ringlet-veth", "capabilities": {"portMappings": true}, "resolvConf": "/run/resolv.conf"}]`)
 			c.waitForReadyNodes()
 			// The controller can miss the end of its own delay.
 			require.Empty(t, c.runKubectl("--namespace", "kube-system", "get", "daemonset/ringlet", "--output", "jsonpath={.spec.minReadySeconds}"))

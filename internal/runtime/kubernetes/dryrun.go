@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -77,9 +78,13 @@ func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) e
 		}
 	}
 	for _, call := range calls {
+		config, err := a.copyResolvConf(call.config)
+		if err != nil {
+			return fmt.Errorf("resolvConf of cni.config: %w", err)
+		}
 		for _, operation := range []string{"ADD", "DEL"} {
 			plugin := exec.CommandContext(ctx, filepath.Join(a.options.executableDirectory, call.executable))
-			plugin.Stdin = bytes.NewReader(call.config)
+			plugin.Stdin = bytes.NewReader(config)
 			plugin.Env = append(os.Environ(), "CNI_COMMAND="+operation, "CNI_CONTAINERID=dry-run", "CNI_IFNAME=eth0",
 				"CNI_NETNS="+formatDescriptorPath(containerNamespace), "CNI_PATH="+a.options.executableDirectory)
 			if err := runToCompletion(plugin); err != nil {
@@ -88,6 +93,28 @@ func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) e
 		}
 	}
 	return nil
+}
+
+// copyResolvConf follows isolateThread. It returns config with a copy of the node's file resolvConf, which the pod lacks.
+func (a *agent) copyResolvConf(config []byte) ([]byte, error) {
+	var fields struct {
+		ResolvConf string
+		IPAM       struct{ ResolvConf string }
+	}
+	_ = json.Unmarshal(config, &fields) // The plugin reports a wrong type.
+	nodePath, copyPath := cmp.Or(fields.IPAM.ResolvConf, fields.ResolvConf), filepath.Join(a.options.runtimeDirectory, "resolv.conf")
+	if nodePath == "" {
+		return config, nil
+	}
+	var contents []byte
+	_, runOnNode := a.locateNodePlugins()
+	if err := runOnNode(func() (err error) {
+		contents, err = os.ReadFile(nodePath)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return bytes.ReplaceAll(config, fmt.Appendf(nil, "%q", nodePath), fmt.Appendf(nil, "%q", copyPath)), os.WriteFile(copyPath, contents, 0o600)
 }
 
 func (a *agent) foundTemporaryCluster(ctx context.Context, daemon *process) error {
