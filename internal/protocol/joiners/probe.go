@@ -50,7 +50,8 @@ func (l *List) sendProbes() {
 			continue
 		}
 		l.network.Send(joiner.Predecessor.Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
-		if l.state.Epoch(joiner.Predecessor.Domain).Number == 1 {
+		// A closed domain keeps its last epoch, in which a destroyed member stays active.
+		if domain := joiner.Predecessor.Domain; l.state.Epoch(domain).Number == 1 && !l.state.IsClosed(domain) {
 			l.probeTask.ScheduleWithin(l.probeRetryDelay)
 		}
 	}
