@@ -10,4 +10,6 @@
 
 **Tests.** `TestSharedGatewayWhoseClaimHasNoAnswerDoesNotBlockRecover` and `TestSharedGatewayThatAHostGetsAfterTheLossOfItsOwnerDoesNotBlockReclaim`. The seed passes at that commit with this fix alone.
 
-**Cost.** None. Below cluster version 4 the reservation has no mark and a request can name the address, so the refusal is needed there.
+**Second fix.** Seed 685203075 at commit aba4f080 stalled with a reservation that had no mark. Below cluster version 4, a request had named the gateway, which is N187's open case. The owner's answer then ended the sharing, and the site was lost. The guards now still accept an address that was shared until such an answer, while it has its static reservation (`TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover`). Accepting every unmarked reservation would have included an operator's virtual IP. That seed passes too.
+
+**Cost.** After such a recovery, a request can name the unmarked gateway until a claim arrives, as N187 describes. A restart of the sharing host's daemon already had that effect.

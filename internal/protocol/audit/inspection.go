@@ -35,8 +35,8 @@ type Inspection struct {
 	UnknownSandboxCount int
 	// Unimported lists, during an import, the addresses of the host's own interfaces that it has not allocated.
 	Unimported []netip.Addr
-	// OmitsUnimported means that the host's daemon is too old to report Unimported.
-	OmitsUnimported bool
+	// HasOlderDaemon means that the host's daemon is too old to report Unimported and UnknownSandboxCount.
+	HasOlderDaemon bool
 	// Allocated holds the offsets of the host's allocations. It may be nil if ScanError is set.
 	Allocated *block.Set
 	Overlaps  overlap.Findings
@@ -72,7 +72,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
 				Unprotected: answer.Unprotected, Unimported: answer.Unimported, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
-				OmitsUnimported: answer.MaxVersion < replica.Version4,
+				HasOlderDaemon: answer.MaxVersion < replica.Version4,
 			}
 		},
 		done: func(unanswered hostSet) {

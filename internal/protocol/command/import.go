@@ -66,7 +66,7 @@ func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) erro
 	var outdated []api.Host
 	for _, inspection := range inspections {
 		allocated.Or(&inspection.Allocated.Bitmap)
-		if inspection.OmitsUnimported {
+		if inspection.HasOlderDaemon {
 			outdated = append(outdated, inspection.Host)
 		}
 	}

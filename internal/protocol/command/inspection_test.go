@@ -62,6 +62,11 @@ func TestHostWithARestrictedScanIsUnchecked(t *testing.T) {
 func TestImportDoesNotFinishBesideAnOlderDaemon(t *testing.T) {
 	inspections := []audit.Inspection{{Host: api.Host{Name: "a-1"}, Allocated: block.NewSet()}}
 	require.NoError(t, createRunner().checkHostAddressesImported(inspections))
-	inspections[0].OmitsUnimported = true
+	inspections[0].HasOlderDaemon = true
 	require.ErrorContains(t, createRunner().checkHostAddressesImported(inspections), `"a-1"; upgrade them first`)
+}
+
+// CheckSandboxes exposes checkSandboxes to the tests that need a simulated cluster.
+func (r *Runner) CheckSandboxes(inspections []audit.Inspection) error {
+	return r.checkSandboxes(inspections)
 }

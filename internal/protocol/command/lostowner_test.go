@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/advice"
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/audit"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -65,6 +67,12 @@ func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.NoError(t, checkUnavailable(cluster, offset))
 	requireRefusal(t, err, advice.CauseUnknownSandboxes, successor.Config.Name)
+
+	// An older daemon reports neither a restriction nor its sandboxes.
+	for _, host := range []*simulator.Host{successor, operator} {
+		inspection := audit.Inspection{Host: api.Host{ID: host.ID().String(), Name: host.Config.Name}, HasOlderDaemon: true}
+		require.Equal(t, host == successor, operator.Commands.CheckSandboxes([]audit.Inspection{inspection}) != nil, "%s", host)
+	}
 
 	successor.Kernel.Hidden.Remove(offset)
 	require.NoError(t, operator.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IgnoresSandboxes: true, Timeout: simulator.RecoverTimeout}).Wait().Err)

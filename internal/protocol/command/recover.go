@@ -108,6 +108,9 @@ func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
 		isPredecessor := func(member *epoch.Member) bool {
 			return member.ID.Node != id.Node && (strings.EqualFold(member.Name, inspection.Host.Name) || (member.MachineID != "" && member.MachineID == machineIDs[id]))
 		}
+		if inspection.HasOlderDaemon && inspection.Restriction == "" {
+			inspection.Restriction = "its daemon is too old to report sandboxes"
+		}
 		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closed, isPredecessor) {
 			hosts = append(hosts, inspection.Host)
 		} else if inspection.Restriction != "" && slices.ContainsFunc(closed, isPredecessor) {

@@ -105,8 +105,11 @@ type Gate struct {
 	// sharedSince holds the time of the latest claim of each address that hosts share.
 	sharedSince       map[block.Offset]time.Duration
 	hasPresumedShared bool
-	delayedCommands   []func()
-	subscribers       []func()
+	// formerlyShared holds the offsets that left sharedSince because a container had got them, which is possible
+	// below cluster version 4. They are findings, but their reservations protect them as well as before.
+	formerlyShared  block.Set
+	delayedCommands []func()
+	subscribers     []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.

@@ -53,7 +53,7 @@ func (g *Gate) ListSharedOffsets() *block.Set {
 func (g *Gate) ListUnsharedAddresses() []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(g.latest.Addresses), func(address netip.Addr) bool {
 		offset, isInside := g.local.Plan().ToOffset(address)
-		return isInside && g.isShared(offset)
+		return isInside && (g.isShared(offset) || (g.formerlyShared.Contains(offset) && g.latest.isOnlyOnHost(offset) && g.isReservedForHosts(offset)))
 	})
 }
 
@@ -80,6 +80,9 @@ func (g *Gate) recordClaim(offset block.Offset, err error) {
 		g.sharedSince[offset] = g.environment.Now()
 	case err != nil:
 		if g.claimErrors[offset] = err; holder != nil {
+			if g.isShared(offset) {
+				g.formerlyShared.Add(offset)
+			}
 			delete(g.sharedSince, offset)
 		}
 	}
@@ -95,6 +98,11 @@ func (g *Gate) updateShared() {
 		g.hasPresumedShared = true
 		for offset := range g.latest.Configured {
 			g.sharedSince[offset] = g.environment.Now() - sharedClaimInterval
+		}
+	}
+	for _, offset := range g.formerlyShared.ToArray() {
+		if !g.latest.isOnlyOnHost(offset) {
+			g.formerlyShared.Remove(offset)
 		}
 	}
 	maps.DeleteFunc(g.sharedSince, func(offset block.Offset, _ time.Duration) bool { return !g.isShared(offset) })

@@ -388,3 +388,26 @@ func TestSharedGatewayWhoseClaimHasNoAnswerDoesNotBlockRecover(t *testing.T) {
 		s.ErrorIs(owner.Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
 	})
 }
+
+func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion, options.IsMigrated = replica.Version3, true
+	runScript(t, options, func(s *script) {
+		surviving, lost := s.AddHosts("a", 3), s.AddHosts("b", 3)
+		s.Bootstrap()
+		gateway := lost[0].Allocate(simulator.SharedGatewayID).Wait().Result
+		surviving[1].Kernel.HostAddresses.Add(gateway)
+		s.RunFor(5 * time.Minute)
+		s.InterceptMessage = dropClaimRequests
+		lost[0].ReleaseAll()
+		s.NoError(lost[0].Claim(gateway).Wait().Err)
+		s.InterceptMessage = nil
+		s.RunFor(5 * time.Minute)
+		unreserve := block.Change{Unreserved: netip.PrefixFrom(s.Block.ToAddress(gateway), 32)}
+		s.ErrorContains(surviving[0].ChangePlan(unreserve).Wait().Err, "that an interface has")
+		simulator.DestroyHosts(lost...)
+		s.RunFor(5 * time.Minute)
+		s.NoError(surviving[0].Recover().Wait().Err)
+		s.Error(surviving[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+	})
+}
