@@ -110,6 +110,10 @@ type Network interface {
 	Send(to hostid.Node, kind Kind, body any)
 	// ExpireRoute keeps Send from using the known reverse path to node, which a cut may have broken.
 	ExpireRoute(node hostid.Node)
+	// SendThroughRelay delivers a message through the member relay, if that has a link or a
+	// reverse path to its target. It sends nothing if the target's machine has accepted a
+	// connection of this host, because a slow target indicates overload.
+	SendThroughRelay(relay, to hostid.Node, kind Kind, body any)
 	// SendUnsynced delivers a message of a non-causal kind to another member
 	// without waiting for the local log, so body must promise nothing. Each call
 	// costs a connection. It is for a host whose storage has failed or hangs.

@@ -37,6 +37,8 @@ type claim struct {
 	// needsFlood means that askedNode has been asked again, and is not floodedNode.
 	needsFlood  bool
 	floodedNode hostid.Node
+	// relayedNode has been asked through a relay.
+	relayedNode hostid.Node
 	// redirect is the newest owner that a reply has named.
 	redirect addressOwner
 	// retainingNode has listed the address in claimReply.Retained.

@@ -86,13 +86,59 @@ func TestClaimOfADeadHostsAddressIsFloodedOnce(t *testing.T) {
 	require.EqualValues(t, 1, cluster.SumCounters()["claims.floods_sent"])
 }
 
-// Among three hosts, 12,000 floods cost as much of the budget as 20 among 1,800.
-func TestClaimReachesItsOwnerThroughARelayAfterManyOthers(t *testing.T) {
-	_, owner, requester := cutLinkToOwner(t)
-	requester.RunOnLoop("flood claims", func() {
-		for range 12_000 {
-			requester.Node.Overlay.Multicast(messaging.Fleet, []hostid.Node{1}, messaging.KindClaimRequest, struct{}{})
+// exhaustFloodBudget costs host as much of the budget as 20 floods among 1,800 hosts.
+func exhaustFloodBudget(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) {
+	host.RunOnLoop("flood claims", func() {
+		for range 20 * 1800 / len(cluster.Hosts) {
+			host.Node.Overlay.Multicast(messaging.Fleet, []hostid.Node{1}, messaging.KindClaimRequest, struct{}{})
 		}
 	})
-	knownbug.ExpectFailure(t, "N284", requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err)
+	require.False(t, host.Node.Overlay.CanFloodClaim())
+}
+
+func TestClaimReachesItsOwnerThroughARelayAfterManyOthers(t *testing.T) {
+	cluster, owner, requester := cutLinkToOwner(t)
+	exhaustFloodBudget(t, cluster, requester)
+	require.NoError(t, requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err)
+}
+
+func TestClaimReachesEveryOwnerAcrossOneCutLinkWithoutAFlood(t *testing.T) {
+	t.Parallel()
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 16, 16)
+	requester := cluster.Hosts[0]
+	for _, owner := range cluster.Hosts[1:] {
+		cluster.Partition([]*simulator.Host{owner}, []*simulator.Host{requester})
+		cluster.RunFor(time.Minute)
+		exhaustFloodBudget(t, cluster, requester)
+		require.NoError(t, requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err, "the owner is %s", owner)
+		cluster.Heal()
+		cluster.RunFor(time.Minute)
+	}
+	require.Zero(t, cluster.SumCounters()["claims.floods_sent"])
+}
+
+func TestClaimIsRelayedOnceAndNeverToASlowOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		stop          func(*simulator.Host)
+		expectedCount uint64
+	}{"dead": {(*simulator.Host).Crash, 1}, "paused": {(*simulator.Host).Pause, 0}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+			owner, requester := cluster.Hosts[0], cluster.Hosts[1]
+			offset := refilltest.FindLowestFree(owner)
+			test.stop(owner)
+			exhaustFloodBudget(t, cluster, requester)
+			require.Error(t, requester.Claim(offset).Wait().Err)
+			require.Equal(t, test.expectedCount, cluster.SumCounters()["overlay.messages_through_relay"])
+		})
+	}
+}
+
+func TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 8, 8, 8)
+	owners, requesters := cluster.Hosts[:8], cluster.Hosts[8:16]
+	cluster.Partition(owners, requesters)
+	cluster.RunFor(time.Minute)
+	exhaustFloodBudget(t, cluster, requesters[0])
+	knownbug.ExpectFailure(t, "N284", requesters[0].Claim(refilltest.FindLowestFree(owners[0])).Wait().Err)
 }

@@ -17,6 +17,11 @@ func (o *Overlay) Send(to hostid.Node, kind messaging.Kind, body any) {
 	o.router.sendUnicast(to, kind, body)
 }
 
+// SendThroughRelay implements messaging.Network.
+func (o *Overlay) SendThroughRelay(relay, to hostid.Node, kind messaging.Kind, body any) {
+	o.router.sendThroughRelay(relay, to, kind, body)
+}
+
 // SendUnsynced implements messaging.Network.
 func (o *Overlay) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 	o.router.sendUnsynced(to, kind, body)

@@ -108,14 +108,30 @@ func (r *router) sendUnicast(to hostid.Node, kind messaging.Kind, body any) {
 	r.originateMessage(&message{Kind: kind, Targets: []hostid.Node{to}}, body)
 }
 
+func (r *router) sendThroughRelay(relay, to hostid.Node, kind messaging.Kind, body any) {
+	if l := r.findAdjacentLink(to); l != nil && (l.isAccepted || l.isUp) {
+		return
+	}
+	l := r.findAdjacentLink(relay)
+	if l == nil {
+		l = r.direct.dialDirectLink(relay)
+	}
+	r.countEvent("overlay.messages_through_relay")
+	r.sendOrQueue(l, r.buildUnicast(to, kind, body))
+}
+
+func (r *router) buildUnicast(to hostid.Node, kind messaging.Kind, body any) *message {
+	r.sequence++
+	return &message{Origin: r.self.Node, Sequence: r.sequence, Kind: kind, Targets: []hostid.Node{to}, Payload: codec.Encode(body)}
+}
+
 // sendUnsynced gives the message a link of its own, because frames on an open link
 // may be queued behind a barrier.
 func (r *router) sendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 	if member := findMember(r.state.ListPeerEpochs(), to); member != nil && !kind.IsCausal() {
-		r.sequence++
 		l := r.links.dialLink(member.Endpoint, to, purposeDirect, nil)
 		l.isUnsynced = true
-		r.queues.queueMessage(&l.unsent, &message{Origin: r.self.Node, Sequence: r.sequence, Kind: kind, Targets: []hostid.Node{to}, Payload: codec.Encode(body)})
+		r.queues.queueMessage(&l.unsent, r.buildUnicast(to, kind, body))
 	}
 }
 
@@ -207,7 +223,7 @@ func (r *router) routeMessage(source *link, m *message) {
 func (r *router) forwardMessage(source *link, m *message) {
 	if m.Scope == 0 {
 		if m.Targets[0] != r.self.Node {
-			r.forwardUnicast(source, m)
+			r.sendOrQueue(r.selectNextHop(source, m), m)
 		}
 		return
 	}
@@ -223,8 +239,8 @@ func (r *router) forwardMessage(source *link, m *message) {
 	}
 }
 
-func (r *router) forwardUnicast(source *link, m *message) {
-	switch l := r.selectNextHop(source, m); {
+func (r *router) sendOrQueue(l *link, m *message) {
+	switch {
 	case l == nil:
 		r.countEvent("overlay.messages_without_route")
 	case l.isUp:
@@ -234,10 +250,14 @@ func (r *router) forwardUnicast(source *link, m *message) {
 	}
 }
 
+func (r *router) findAdjacentLink(node hostid.Node) *link {
+	return cmp.Or(r.links.findLastingLink(node), findLink(r.links.direct, node))
+}
+
 // selectNextHop returns the cheapest link toward the target of m, which may be a new dial, or nil.
 func (r *router) selectNextHop(source *link, m *message) *link {
 	target := m.Targets[0]
-	adjacent := cmp.Or(r.links.findLastingLink(target), findLink(r.links.direct, target))
+	adjacent := r.findAdjacentLink(target)
 	// A message that needs the ring costs a pull on a link that carries no pushes.
 	if adjacent != nil && adjacent.isUp && (!m.needsRing() || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
 		return adjacent

@@ -50,6 +50,25 @@ func holdElection(host *transfer.Host, self hostid.Node) election {
 	return e
 }
 
+// SelectRelay returns a third host that probably has a link to target, or 0. That is a matchmaker
+// to which target reports, or any host of a site so small that it has no such matchmaker.
+func SelectRelay(host *transfer.Host, target hostid.Node) hostid.Node {
+	for _, newest := range host.State.Epochs() {
+		if len(newest.ListNodeMembers(target)) == 0 {
+			continue
+		}
+		nodes := host.ListActiveNodes(newest.Domain)
+		// Both calls sort in place, so the matchmakers come first in nodes.
+		rankNodes(selectMatchmakers(nodes), target)
+		for _, node := range nodes {
+			if node != target && node != host.Member.Self().Node {
+				return node
+			}
+		}
+	}
+	return 0
+}
+
 // selectMatchmakers returns the square root of the number of nodes. A join or a
 // departure replaces at most one of them.
 func selectMatchmakers(nodes []hostid.Node) []hostid.Node {

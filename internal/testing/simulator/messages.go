@@ -69,6 +69,10 @@ func (i *interceptor) Send(to hostid.Node, kind messaging.Kind, body any) {
 	i.Network.Send(to, kind, i.recordMessage(to, kind, body))
 }
 
+func (i *interceptor) SendThroughRelay(relay, to hostid.Node, kind messaging.Kind, body any) {
+	i.Network.SendThroughRelay(relay, to, kind, i.recordMessage(to, kind, body))
+}
+
 func (i *interceptor) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 	i.Network.SendUnsynced(to, kind, i.recordMessage(to, kind, body))
 }

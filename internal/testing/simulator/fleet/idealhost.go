@@ -137,6 +137,10 @@ func (h *idealHost) Send(to hostid.Node, kind messaging.Kind, body any) {
 	h.Multicast(messaging.Site, []hostid.Node{to}, kind, body)
 }
 
+func (h *idealHost) SendThroughRelay(_, to hostid.Node, kind messaging.Kind, body any) {
+	h.Send(to, kind, body)
+}
+
 func (h *idealHost) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 	h.Send(to, kind, body)
 }
