@@ -65,12 +65,12 @@ func checkStartsDuringASlowSearch(t *testing.T, version replica.Version) error {
 	cluster, restarted := startClusterWithCrashedHost(t, version)
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
-	for range 10 {
+	for startCount := 1; startCount <= 20; startCount++ {
 		cluster.RunFor(500 * time.Millisecond)
 		restarted.AllocateNext().Wait()
-	}
-	if counts := restarted.Node.Allocator.Counts(); counts.Owned >= 160 || restarted.CountContainers() < 10 {
-		return fmt.Errorf("the host owns %d addresses, and has served %d of 10 starts", counts.Owned, restarted.CountContainers())
+		if counts := restarted.Node.Allocator.Counts(); counts.Owned >= 160 || restarted.CountContainers() < startCount {
+			return fmt.Errorf("the host owns %d addresses, and has served %d of %d starts", counts.Owned, restarted.CountContainers(), startCount)
+		}
 	}
 	return nil
 }

@@ -13,6 +13,8 @@ const (
 	maxUrgentSourceCount = 16
 	// maxTotalPartCount limits the sources of all attempts together.
 	maxTotalPartCount = 2 * maxUrgentSourceCount
+	// sufficientCount ends the matching of an order that is not urgent. Its recipient orders again if it needs more.
+	sufficientCount = maxReserve / 2
 )
 
 // matching is one order on one matchmaker.
@@ -26,8 +28,8 @@ type matching struct {
 	retriesUntil time.Duration
 }
 
-// matchOrder forwards parts of received until they cover its urgent count and half
-// of its count. It returns the rest, and the result that announces the exports.
+// matchOrder forwards parts of received until they cover its urgent count and either half of
+// its count or sufficientCount. It returns the rest, and the result that announces the exports.
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
 	current := &matching{matchmaker: m, reply: reply, excluded: []*source{m.sources.hosts.findSource(received.Recipient.ID.Node)}, retriesUntil: m.host.Now() + exportTimeout}
 	return current.forwardParts(received)
@@ -36,7 +38,7 @@ func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order,
 func (m *matching) forwardParts(requested order) (rest order, exports result) {
 	rest = requested
 	for index := range min(maxUrgentSourceCount, maxTotalPartCount-m.partCount) {
-		isMostlyMatched := 2*rest.Count <= requested.Count && requested.MaxPartSize == 0
+		isMostlyMatched := requested.Count-rest.Count >= min(rest.Count, sufficientCount) && requested.MaxPartSize == 0
 		if rest.Count == 0 || (rest.UrgentCount == 0 && (isMostlyMatched || index >= maxPartCount)) {
 			break
 		}

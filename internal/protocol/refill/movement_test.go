@@ -57,7 +57,6 @@ func TestRestartedHostIsCountedAgain(t *testing.T) {
 }
 
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
-	hostCount, rangeCount, cidrCount := 0, 0, 0
 	runOnSeeds(t, 10, "10.32.0.0/20", []int{4, 3, 1}, func(t *testing.T, cluster *simulator.Cluster) {
 		for offset := block.Offset(5); offset < 4090; offset += 10 {
 			cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
@@ -69,16 +68,15 @@ func TestIdleRingShrinksAndComesToRest(t *testing.T) {
 			host.ReleaseAll()
 		}
 		refilltest.RequireQuiescence(t, cluster)
-		hostCount, rangeCount = hostCount+len(cluster.Hosts), rangeCount+state.CountRanges()
+		require.LessOrEqual(t, state.CountRanges(), 3*len(cluster.Hosts))
+		cidrCount := 0
 		for _, host := range cluster.Hosts {
 			requireNoReturnableRange(t, cluster, host)
 			cidrCount += len(host.Node.Allocator.CopySpace().Owned.ListAligned())
 		}
+		require.LessOrEqual(t, cidrCount, 5*len(cluster.Hosts))
 		require.Empty(t, cluster.ExplainStrandedSpace())
 	})
-	// The order of the returns decides which large ranges end between those of other sites, where they stay.
-	require.LessOrEqual(t, rangeCount, 3*hostCount)
-	require.LessOrEqual(t, cidrCount, 5*hostCount)
 }
 
 func computeMeanFree(hosts []*simulator.Host) (mean float64) {
@@ -95,7 +93,7 @@ func requireNoReturnableRange(t *testing.T, cluster *simulator.Cluster, host *si
 	site := cluster.FilterHosts(func(other *simulator.Host) bool { return other.ID().Domain == host.ID().Domain })
 	// The totals count each host twice, except the only host of site c.
 	reporters := slices.Concat(cluster.Hosts, cluster.Hosts[:len(cluster.Hosts)-1])
-	surplus, freeCount := computeMeanFree(site)-0.9*computeMeanFree(reporters), refilltest.CountFree(host)
+	surplus, freeCount := computeMeanFree(site)-0.8*computeMeanFree(reporters), refilltest.CountFree(host)
 	for span := range host.Node.Allocator.CopySpace().Owned.Spans() {
 		if span.Count() > min(freeCount/2, freeCount-retainedCount) {
 			continue
