@@ -69,6 +69,18 @@ In `release-check`, 2 of 112 departed hosts also still owned space, and 6 upgrad
 
 The refusals of `mass-failure` were all on paused or rebooted hosts. The checker proves none of them needless, but the block was at most 89% full. They are more than on 8787951 or a80d4a5, which ran on other seeds.
 
+**1,800 daemons after those fixes.** Each preset ran once, alternately with a80d4a5 on one such machine. No run had a duplicate or a loss.
+
+| Preset, seed | Commit | Refusals | Proven needless | Slowest, s | Under 5% idle, s | Convergence |
+|---|---|---|---|---|---|---|
+| `mass-failure`, 8401 | a80d4a5 | 16,853 | **14,293** | **8.7** | 69 of 225 | 0.5 s |
+| | 5bc7096 | 29,976 | **26,233** | **8.2** | 158 of 256 | 11.9 s |
+| `waves-75`, 8402 | a80d4a5 | 103,351 | **103,105** | **3.8** | 327 of 707 | **Failed** |
+| | 5bc7096 | 157,791 | **155,915** | **6.8** | 267 of 617 | Passed |
+| `release-check`, 8403 | 5bc7096 | 100,024 | **61,556** | **6.8** | 217 of 528 | **51**, 24 and **53 s** |
+
+The virtual machine waited 533, 285, 146, 128 and 18 s for its processors. In `release-check` a `leave` found no quorum, 3 of 112 departed hosts still owned space, and `daemon_health` had 33 violations. The first was an upgraded daemon that did not answer in time; the others were not recorded. [K28](bug-k28-lasting-overload.md) compares variants, which attribute much of the added load to the change counts.
+
 **What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
 
 **Why refusals are late.** We first guessed that the daemon underestimates a request's age, as in [N181](bug-n181-pause-extends-deadline.md). An instrumented build ran `mass-failure` once, with 260 daemons on 4 cores. Of 2,340 refusals, 1,243 came over 2 s after the request or the end of the host's pause, and 1,197 of those were on resumed hosts. There the daemon's own estimate of their age had a median of 2.8 s, and was always beyond the deadline of 1.5 s. Its whole process had got at most 68 ms of processor time while it handled any of them. So an earlier deadline would not have helped most of them.

@@ -35,6 +35,19 @@ The last row gained little, and was dropped. So was the rule on second pulls, wh
 | The same, and a timeout whose order is then settled causes no dial. | 7 |
 | The later dials, and a late host probes its neighbors every 750 ms. | 3 |
 
+On one traced seed the fleet was idle again before that start. The start itself sent six orders in 250 ms and caused two dials, and at that share of a core a handshake takes 500 ms. Two more attempts followed, against 4 of 3,000 seeds without them. A late host that has just heard from a peer dialed no members: 83 failed. It also waited 250 ms for an order after two timeouts: 74 failed. So the dials serve far more starts than they delay.
+
+**Variants with 1,800 daemons.** One idle machine with 32 cores ran `waves-75`, seed 8402, until just after the end of its load. The runs were interrupted, and their histories gave no count of refusals. Runs 1 and 6 are commit aba4f08.
+
+| Variant | Run | Under 5% idle, of about 350 s | Millions of records pulled | Thousands of starts that waited |
+|---|---|---|---|---|
+| Unchanged | 1, 6 | 236, 213 | 416, 306 | 207, 191 |
+| Without the kept parent and the sampled audits | 3 | 280 | 697 | 214 |
+| An overloaded host postpones its lazy pulls, and waits 7 s for a stalled pull | 2, 5 | 192, 234 | 122, 189 | 190, 212 |
+| No reports of change counts | 4 | 126 | 68 | 161 |
+
+Run 3 alone was still saturated at its end, so those two fixes stay. Postponing halved the pulls, but did not measurably shorten the overload, and would suspend the repair of missed records for as long as it lasts. It is not in the product. The change counts cause much of the overload, but they expose restored snapshots, and so prevent duplicates.
+
 **Test.** `TestOverloadEndsWithTheSearchesThatCauseIt` and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failures are `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` and `TestOverloadEndsWithTheSearchesOnEverySeed`.
 
 **Cost.** A search misses a donor if every path to it leads through a late host. Under overload, a paused parent delays its subtree for up to 7 s. A record that a wrong vector entry hides can stay hidden from the audit for as long as the overload lasts; `recover` still compares hashes first.

@@ -14,15 +14,17 @@
 
 **Cost.** Up to 8 dials per timed-out order, at most every 100 ms. With 113 hosts, `mass-failure` and `herd-1s-split` starved and refused the same numbers of starts on six seeds each. No message changed.
 
-## `TestIdleRingShrinksAndComesToRest`: the test was wrong
+## `TestIdleRingShrinksAndComesToRest`: sites returned too little, fixed
 
-On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.4 CIDRs (deviation 5.4, at most 49). The limits of 24 and 40 lay inside that spread, and 13 seeds exceeded one. The remaining ranges are over half of their owner's free space, or border only on other sites and exceed what the site may export. Both rules are intended.
+On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.4 CIDRs (deviation 5.4, at most 49). The limits of 24 and 40 lay inside that spread, and 13 seeds exceeded one. The remaining ranges are over half of their owner's free space, or border only on other sites and exceed what the site may export.
 
-The same limits now apply to the mean of 10 seeds. On each seed the test also requires that no host could return another range. That holds on 150 seeds, so no round was missed.
+Applying the limits to the mean of 10 seeds made the test pass, but weaker. They apply to each seed again, and the test also requires that no host could return another range.
 
-A prototype let a site return ranges down to 80% of its target share instead of 90%. All of 60 seeds then met both limits, instead of 56. It is not in the product: it leaves a site less space for a split, and that cost has not been measured.
+**Fix.** A site returns ranges down to 80% of its target share instead of 90%. It orders from other sites only below 75%. All of 300 seeds meet both limits.
 
-## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, partly fixed
+**Cost.** A site can enter a split with a ninth less free space. With 113 hosts and three seeds each, `herd-1s-split`, `hot-site`, `split-surge`, `defragment`, `waves-75` and `leak` starved no start with either value. `leak` needed up to 13% more grants.
+
+## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, fixed
 
 **Cause.** An order added the starts of the last seconds, up to twice the site's mean. That count is highest when a burst ends, so the last order took hundreds of addresses that no start used.
 
@@ -33,7 +35,9 @@ A prototype let a site return ranges down to 80% of its target share instead of 
 | A host ends with 350 free addresses or more | 7, up to 463 | 0, at most 271 |
 | Over 10 grants | 16, up to 13 | 9, each with 11 |
 
-The limit of 350 again applies to each seed. That of 10 grants still applies to the mean of 16, because an order is rightly split when no donor can spare all of it. Each seed must have at most 10 orders and no waiting start. A matchmaker that stopped at a third of an order instead of half still had 11 grants on 9 of 150 seeds.
+The eleventh grant came from an order that was split among donors. A matchmaker now also stops once it has matched the urgent part and 32 addresses. None of the 150 seeds then has over 10 grants, and all limits apply to each seed again. These changes left the 9 seeds: stopping at a third of an order instead of half, slightly larger orders, and skipping a size class that covers under half of an order.
+
+With 72 hosts and syncs of 200 ms, `deploys` refused 747, 120 and 741 starts without the new rule, and 675, 649 and 73 with it. `herd-1s` refused none either way.
 
 **Cost.** On three seeds, `herd-1s` with 113 hosts needs 18% to 28% more grants, and `waves-75` with 56 hosts ends with 4% to 7% more ranges. Those and `mass-failure` starve and refuse as many starts as before.
 

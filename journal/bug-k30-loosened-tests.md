@@ -31,7 +31,8 @@
 | The campaign's restores | Omit two histories | Both have proofs and expected failures: [K4](bug-k4-unseen-grant.md), and [K32](bug-k32-forgotten-export.md) below version 4 |
 | The campaign's reclaims and plan changes | Pass `--skip-silent` | That was the default on a80d4a5, so the same changes happen during faults. Scenarios test the new refusals. |
 | `TestRecoveryFinishesWhileHostsAreReplaced` | Waits while every inventory lists a destroyed machine | The old test required an unsafe release; see [K1](bug-k1-name-matching.md) |
-| Two refill tests | Apply a limit to the mean of several seeds | The limits lay inside the spread; see [K29](bug-k29-pinned-seeds.md) |
+
+Two refill tests had applied a limit to the mean of several seeds. After the fixes of [K29](bug-k29-pinned-seeds.md), they apply it to each. With those fixes N340 shows at the 14th start, so its two tests check their limits after each of 20 starts instead of once after 10.
 
 Two more were made strict again. `TestMemoryIsReleasedAfterEachPeak` allowed 4 of 8 MiB to remain instead of 1, because the runtime keeps several MiB; it now allows 4 of 32. `TestSyncsSurvivePowerLoss` compared device numbers across mounts, and failed when another test took the loop device. It now compares them across the rename, and the rest of the file's ID across the power losses.
 

@@ -8,8 +8,10 @@
 
 **Fix.** A claim that has no answer after 600 ms is flooded once. One message serves all the waiting claims of a host. The static containers of dead hosts repeat their claims for as long as the fault lasts, so these floods have a bucket of their own, and postpone no search for space. An earlier attempt used the common bucket, and was not kept for that reason.
 
-**Still open.** Among 1,800 hosts the bucket allows 10 floods at once and 5 a second. A claim that finds it full until its deadline is refused as before. Without a limit, the retries for dead owners would load every host of the fleet, as the searches did in [K28](bug-k28-lasting-overload.md).
+Among 1,800 hosts the bucket allows 10 floods at once and 5 a second. A claim that finds it full is sent once through a matchmaker of the owner. Every host can compute those, each has a standing link to the owner, and all releases forward such a message. The host omits this if the owner's machine has accepted its connection, because slow owners would otherwise turn an overload into dials to the matchmakers.
 
-**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay`, `TestClaimsReachSeveralOwnersThroughAThirdSite` and `TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood`. `TestClaimReachesItsOwnerThroughARelayAfterManyOthers` is the expected failure.
+**Still open.** A claim that finds the bucket full until its deadline is refused if that matchmaker is cut off too, or if the cut link has not timed out yet. Without a limit, the retries for dead owners would load every host of the fleet, as the searches did in [K28](bug-k28-lasting-overload.md).
 
-**Cost.** Such a start takes 0.6 s. Claims can add a quarter to the fleet's floods. A daemon of an earlier release charges them to its common bucket.
+**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay`, `TestClaimsReachSeveralOwnersThroughAThirdSite` and `TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood`. `TestClaimReachesItsOwnerThroughARelayAfterManyOthers`, `TestClaimReachesEveryOwnerAcrossOneCutLinkWithoutAFlood` and `TestClaimIsRelayedOnceAndNeverToASlowOwner` have a full bucket; that case has run only in the simulator. `TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers` is the expected failure.
+
+**Cost.** Such a start takes 0.6 s. Claims can add a quarter to the fleet's floods, and one dial each while the bucket is full. A daemon of an earlier release charges them to its common bucket.
