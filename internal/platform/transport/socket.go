@@ -21,6 +21,12 @@ func openSockets(address string) (net.Listener, net.Dialer, error) {
 	listenConfig := net.ListenConfig{KeepAlive: -1, Control: setSocketOptions}
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
 	listener, err := listenConfig.Listen(context.Background(), "tcp", address)
+	// Until its exec, a child process has a copy of a listener that this process has just closed.
+	const bindTimeout, bindRetryDelay = time.Second, 5 * time.Millisecond
+	for deadline := time.Now().Add(bindTimeout); errors.Is(err, syscall.EADDRINUSE) && time.Now().Before(deadline); {
+		time.Sleep(bindRetryDelay)
+		listener, err = listenConfig.Listen(context.Background(), "tcp", address)
+	}
 	if err != nil {
 		return nil, net.Dialer{}, err
 	}
