@@ -76,16 +76,17 @@ func (a *agent) loadFallbackVariables() []string {
 }
 
 // serveFallback returns after duration, or once hasOutdatedNode is true. Meanwhile it runs a.fallback if no daemon has
-// answered for fallbackDelay, and no other process has or requests the lock.
+// answered for fallbackDelay after the lock's release, and no other process has or requests the lock.
 //
 // A deleted pod that was never ready ignores duration, since its next attempt would interrupt its successor.
 func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 	answerTime, end := time.Now(), time.Now().Add(duration)
+	awaitsRelease := a.fallback == nil
 	isFallbackOnly := func() bool { return !a.hasBeenReady && a.isTerminating.Load() }
 	for (time.Now().Before(end) || isFallbackOnly()) && sleepFor(ctx, tickInterval) && !a.hasOutdatedNode() {
 		status, err := a.getStatus(ctx)
 		if err == nil {
-			answerTime = time.Now()
+			answerTime, awaitsRelease = time.Now(), a.fallback == nil
 		} else {
 			a.saveRevisionOfEarlierRelease(ctx)
 		}
@@ -98,6 +99,10 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 			a.stopFallback()
 			a.requestUnknownLabel(ctx)
 			sleepFor(ctx, restartDelay)
+		case awaitsRelease:
+			// The previous pod's restartDelay begins at its daemon's exit, which can be long after the last answer.
+			answerTime, awaitsRelease = time.Now(), !a.lock.tryAcquire()
+			a.lock.releaseLock()
 		case a.fallback == nil && time.Since(answerTime) > fallbackDelay && a.lock.tryAcquire():
 			a.startFallback(ctx, variables)
 		case a.fallback != nil:
