@@ -56,3 +56,35 @@ func TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "N342", checkReservedAfterInterruptedUnreserve(t, 8*planning.ChangeTimeout))
 }
+
+func TestOnlyOneNetworkWaitsForVotersThatDoNotAnswer(t *testing.T) {
+	t.Parallel()
+	host, address := startSingleHost(t, "10.32.0.0/24"), netip.MustParseAddr("10.32.0.20")
+	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(address))
+	defer host.Daemon.BlockLoop()()
+	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(address))
+	startTime := time.Now()
+	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(address))
+	require.Less(t, time.Since(startTime), planning.ChangeTimeout)
+}
+
+func TestReservedAuxiliaryAddressOfAContainerIsRefused(t *testing.T) {
+	t.Parallel()
+	host := startSingleHost(t, "10.32.0.0/24")
+	address := host.MustAllocate("container")
+	require.NoError(t, host.Daemon.ReservePrefix(netip.PrefixFrom(address, 32)))
+	require.ErrorIs(t, host.Daemon.RequestAuxiliaryAddress(address), allocator.ErrAddressInUse)
+}
+
+func TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, "10.32.0.0/24", "a-1", "a-2", "a-3")
+	address := hosts[2].MustAllocate("container")
+	require.NoError(t, hosts[0].Daemon.ReservePrefix(netip.PrefixFrom(address, 32)))
+	hosts[2].Stop()
+	var violation error
+	if hosts[0].Daemon.RequestAuxiliaryAddress(address) == nil {
+		violation = fmt.Errorf("the auxiliary address %s was accepted, although a container has it", address)
+	}
+	knownbug.ExpectFailure(t, "N414", violation)
+}

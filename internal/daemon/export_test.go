@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/planning"
@@ -95,3 +96,9 @@ func (d *Daemon) InterruptUnreserve(prefix netip.Prefix) (unblock func()) {
 
 // GetPlanRevision returns the revision of the plan that IsReserved reads.
 func (d *Daemon) GetPlanRevision() uint32 { return d.current.Load().node.Allocator.Plan().Revision }
+
+// ReservePrefix is `ringlet reserve`.
+func (d *Daemon) ReservePrefix(prefix netip.Prefix) error {
+	_, err := d.current.Load().changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})
+	return err
+}

@@ -169,7 +169,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
-	i.commands = command.NewRunner(i.environment, i.node, command.Driver{GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
+	i.commands = command.NewRunner(i.environment, i.node, command.Driver{ReadInterfaces: readHostInterfaces, GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
 	i.watchRoutes()
 	i.watchReservations()
 	i.startHistory()

@@ -17,3 +17,5 @@ func (i *instance) newNetworkReader() overlap.Reader {
 		return network
 	}
 }
+
+func readHostInterfaces() []overlap.Interface { return hostnetwork.ReadNetwork(nil).Interfaces }

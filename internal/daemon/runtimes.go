@@ -42,6 +42,8 @@ type runtimes struct {
 	// collector is nil until startRuntimes, while peers can already ask for a report.
 	collector       atomic.Pointer[gc.Collector]
 	dockerAllocated chan struct{}
+	// reservationChecksResumeAt is the loop time at which reservationCheckBackoff ends.
+	reservationChecksResumeAt atomic.Int64
 	// getPortRemover requires the node.
 	getPortRemover func() *release.PortRemover
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.

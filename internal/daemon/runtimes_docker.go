@@ -29,6 +29,9 @@ const dockerListTimeout = 5 * time.Second
 // dockerVerificationTimeout outlasts a verification that reaches no peer.
 const dockerVerificationTimeout = 15 * time.Second
 
+// reservationCheckBackoff is how long runOptionalCheck skips every check after an unanswered one.
+const reservationCheckBackoff = 30 * time.Second
+
 // ipv6OffsetPrefixLength is that of the part of the IPv6 prefix that a block.Offset can reach.
 const ipv6OffsetPrefixLength = 96
 
@@ -90,7 +93,7 @@ func (h dockerHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 			h.awaitPlanRevision()
 			return h.ReserveAddress(address, false)
 		}
-		return nil
+		return h.checkReservedUnused(plan, address)
 	}
 	prefix := netip.PrefixFrom(plan.ToAddress(offset), plan.ToAddress(offset).BitLen())
 	current, err := h.instance.lookupAddress(api.LookupRequest{Address: address})
@@ -109,11 +112,39 @@ func (h dockerHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 }
 
 // awaitPlanRevision invalidates the proposal of any interrupted unreserve, as a new reservation would.
-// It ignores a failure, so that a host that is cut off from the deciding site can create a network.
 func (h dockerHost) awaitPlanRevision() {
-	_, _ = awaitLoop(h.instance, planning.ChangeTimeout, func(done func(api.Empty, error)) {
-		h.instance.node.Planner.RequestChange(block.Change{}, planning.Options{NeedsRevision: true}, func(err error) { done(api.Empty{}, err) })
+	h.runOptionalCheck(func() bool {
+		_, err := awaitLoop(h.instance, planning.ChangeTimeout, func(done func(api.Empty, error)) {
+			h.instance.node.Planner.RequestChange(block.Change{}, planning.Options{NeedsRevision: true}, func(err error) { done(api.Empty{}, err) })
+		})
+		return err == nil
 	})
+}
+
+// checkReservedUnused returns an error if address has a reservation in plan, and a reachable container has kept it.
+func (h dockerHost) checkReservedUnused(plan *block.Plan, address netip.Addr) error {
+	var current api.LookupResult
+	if offset, isInside := plan.ToOffset(address); isInside {
+		if _, isReserved := plan.LookupReservation(offset); isReserved {
+			h.runOptionalCheck(func() bool {
+				var err error
+				current, err = h.instance.lookupAddress(api.LookupRequest{Address: address})
+				return err == nil && current.State != api.AddressUnknown
+			})
+		}
+	}
+	if isHeldByContainer(current.AllocationID, current.Name) {
+		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
+	}
+	return nil
+}
+
+// runOptionalCheck runs a check of a reserved address, unless one has recently had no answer.
+// A host that is cut off must create its networks, and can wait neither for each address nor for each network.
+func (h dockerHost) runOptionalCheck(check func() (isAnswered bool)) {
+	if resumeAt := &h.instance.runtimes.reservationChecksResumeAt; h.Now() >= time.Duration(resumeAt.Load()) && !check() {
+		resumeAt.Store(int64(h.Now() + reservationCheckBackoff))
+	}
 }
 
 // reserveUnlessHeld reserves prefix, the IPv4 form of address, and undoes that if a container has got it since the lookup.

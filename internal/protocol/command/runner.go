@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/node"
 )
 
@@ -38,6 +39,8 @@ type Driver struct {
 	GetState func() DriverState
 	// RunInBackground runs work, which may block, and then done on the event loop.
 	RunInBackground func(work, done func())
+	// ReadInterfaces returns the addresses of the host's own interfaces, even if its scan is off. It may block.
+	ReadInterfaces func() []overlap.Interface
 	// ReadServiceCIDRs asks Kubernetes for the current ranges, and blocks. It may be nil.
 	ReadServiceCIDRs func() ([]netip.Prefix, error)
 }
@@ -85,7 +88,14 @@ func (r *Runner) describeSelf() audit.Self {
 func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 	var state audit.KernelState
 	plan := r.node.Replica.Plan()
+	// `import` reads the host's own interfaces even without a scan, so the guard of its end needs them too.
+	needsHostAddresses := r.node.Replica.IsImporting() && r.node.Gate.LatestScan().Restriction == gate.DisabledRestriction
 	r.driver.RunInBackground(func() {
+		if needsHostAddresses {
+			for _, configured := range r.driver.ReadInterfaces() {
+				state.Configured = append(state.Configured, configured.Address.Addr())
+			}
+		}
 		// After an error, as for a zero change, next is plan.
 		if next, _ := plan.Apply(change); next != plan {
 			addition := overlap.ComputeAddition(plan, next)
@@ -97,7 +107,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 		}
 	}, func() {
 		r.node.Allocator.AwaitScan(func() {
-			state.Configured = r.node.Gate.ListUnsharedAddresses()
+			state.Configured = append(state.Configured, r.node.Gate.ListUnsharedAddresses()...)
 			sandboxes, _ := r.node.Gate.ListUnknownSandboxes()
 			state.UnknownSandboxCount = len(sandboxes)
 			done(state)

@@ -145,7 +145,7 @@ func (h *Host) Start() {
 		Counters: h.Counters,
 	}
 	h.Node = node.New(h.completeConfig(), environment, h.transport)
-	h.Commands = command.NewRunner(environment, h.Node, command.Driver{GetState: h.getDriverState, RunInBackground: h.runInBackground})
+	h.Commands = command.NewRunner(environment, h.Node, command.Driver{ReadInterfaces: h.readInterfaces, GetState: h.getDriverState, RunInBackground: h.runInBackground})
 	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})
 	h.transport.Handler = h.Node.Overlay
 	h.Node.Replica.Subscribe(h.observeChange)

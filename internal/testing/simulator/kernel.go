@@ -86,3 +86,5 @@ func (h *Host) checkNotConfigured(id string, offset block.Offset) {
 func (h *Host) ClaimInNamespace(id string, offset block.Offset, inode uint64) *Call[block.Offset] {
 	return h.requestAddress(request.Allocation{ID: id, IsClaim: true, Offset: offset, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: inode}}})
 }
+
+func (h *Host) readInterfaces() []overlap.Interface { return h.Kernel.Network.Interfaces }

@@ -11,9 +11,11 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -409,5 +411,18 @@ func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testi
 		s.RunFor(5 * time.Minute)
 		s.NoError(surviving[0].Recover().Wait().Err)
 		s.Error(surviving[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
+	})
+}
+
+func TestImportDoesNotFreeTheGatewayOfAHostWhoseScanIsOff(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		const gateway = 20
+		hosts, address := s.startImportingHosts(), s.Block.ToAddress(gateway)
+		hosts[1].Kernel.Restriction = gate.DisabledRestriction
+		hosts[1].Kernel.Network.Interfaces = []overlap.Interface{{Name: "cni0", Address: netip.PrefixFrom(address, 32)}}
+		s.RunFor(5 * time.Minute)
+		s.ErrorContains(s.finishImport(hosts[0]), address.String())
+		s.NoError(hosts[1].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
+		s.NoError(s.finishImport(hosts[0]))
 	})
 }
