@@ -119,6 +119,7 @@ A model repeated the tests of real time and real processes on four busy cores.
 | `TestIdleConnectionKeepsNoLargeReply` | The first connection's deadline also covered the large replies of all later ones. | Each request has its own deadline. |
 | `TestRestartWithoutDNSKeepsTheAdvertisedAddress` | It killed the daemon while that saved its address in the background. | It waits for the file. |
 | `TestOverviewNamesASlowDisk` | Once, fewer than 10 of 10 requests counted as delayed. Probably one waited for the CPU during a background flush; that was not reproduced. | It allocates until the metric is 10, and requires the notice exactly then. `TestEachRequestThatWaitsForASlowDiskIsCounted` requires 10 of 10 in simulated time. |
+| `TestDataAndRuntimeDirectoriesThatAreRenamedBackAreVerified` | Its daemon was configured with port 0, so it restored its runtime directory with a new endpoint. The next allocation then needed a grant, and twice timed out. | The daemon has a fixed port, and the allocation is local. |
 
 ## Review of the changes from ce7dadc5 to cc6a77da
 

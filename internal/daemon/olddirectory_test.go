@@ -118,6 +118,9 @@ func TestDataAndRuntimeDirectoriesThatAreRenamedBackAreVerified(t *testing.T) {
 	t.Parallel()
 	hosts := startWithFixedEndpoints(t)
 	host, identity := hosts[2], hosts[2].GetOverview().HostID
+	// The running daemon was configured with port 0, so its own restart would change its endpoint.
+	host.Stop()
+	host.Start().WaitUntilServing()
 	runtimeDirectory, dataDirectory := host.Config.Storage.RuntimeDirectory, host.Config.Storage.DataDirectory
 	require.NoError(t, os.Rename(runtimeDirectory, runtimeDirectory+"-old"))
 	require.NoError(t, os.Rename(dataDirectory, dataDirectory+"-old"))
