@@ -63,6 +63,9 @@ func (c *cluster) checkNodeSelector() {
 	for _, label := range []string{`topology\.kubernetes\.io/zone=a`, "release=null"} {
 		require.NoError(c.t, renderUpgrade("server", label))
 	}
+	manifest, err := c.control.tryCommand(append(c.formatInstallCommand(newVersion, "nodeSelector.release=null"), "--dry-run=server")...)
+	require.NoError(c.t, err)
+	require.Equal(c.t, []string{`nodeSelector: {"kubernetes.io/os":"linux"}`}, regexp.MustCompile(`nodeSelector: .*`).FindAllString(manifest, -1))
 	var violation error
 	if renderUpgrade("client", "release=mistyped") == nil {
 		violation = errors.New("without access to the cluster, the chart accepts a nodeSelector that matches no node")

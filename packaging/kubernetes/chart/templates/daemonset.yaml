@@ -16,15 +16,21 @@
     {{- fail (printf "resources.limits.memory is %v, which is too little for the pod to start; use a unit such as Mi, since m means a thousandth of a byte" .) }}
   {{- end }}
 {{- end }}
+{{- /* A null removes a key. Helm keeps it unless values.yaml has that key, and Kubernetes would read it as an empty label. */ -}}
+{{- $selector := dict }}
+{{- range $name, $value := .Values.nodeSelector }}
+  {{- if not (kindIs "invalid" $value) }}
+    {{- $_ := set $selector $name $value }}
+  {{- end }}
+{{- end }}
 {{- /* The controller deletes the pods of unselected nodes at once, so no rollout could halt. */ -}}
 {{- with lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
-  {{- $selector := $.Values.nodeSelector }}
   {{- if and $selector .status.currentNumberScheduled (ne (toJson $selector) (toJson .spec.template.spec.nodeSelector)) }}
     {{- $hasNode := false }}
     {{- range $node := (lookup "v1" "Node" "" "").items }}
       {{- $isSelected := true }}
       {{- range $name, $value := $selector }}
-        {{- $isSelected = and $isSelected (or (kindIs "invalid" $value) (eq (toJson $value) (toJson (dig "metadata" "labels" $name nil $node)))) }}
+        {{- $isSelected = and $isSelected (eq (toJson $value) (toJson (dig "metadata" "labels" $name nil $node))) }}
       {{- end }}
       {{- $hasNode = or $hasNode $isSelected }}
     {{- end }}
@@ -62,7 +68,7 @@ spec:
       terminationGracePeriodSeconds: 2592000
       enableServiceLinks: false
       imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
-      nodeSelector: {{ toJson .Values.nodeSelector }}
+      nodeSelector: {{ toJson $selector }}
       tolerations: {{ toJson .Values.tolerations }}
       containers:
         - name: ringlet
