@@ -67,15 +67,9 @@ func (f *fixture) restartContainersUntil(ctx context.Context, host *cluster.Host
 
 func TestLostSiteReturnsItsSpaceWhileOtherHostsLeaveAndJoin(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 4, 4, 5)
+	f := startCluster(t, 4, 4, 5)
 	inventory := newMachineInventory(t, f.Hosts())
 	operator, inRepair, survivors := f.FindHost("a1"), f.FindHost("a4"), []*cluster.Host{f.FindHost("c1"), f.FindHost("c2")}
-	// A survivor has no donor, and reuses all its addresses within 2 s. Other processes of the machine can block a scan for longer.
-	for _, survivor := range survivors {
-		survivor.Flags["scan"] = "off"
-		require.NoError(t, survivor.Start(f.newContext()))
-	}
-	f.foundCluster()
 	for _, host := range f.Hosts() {
 		f.startContainers(host, 5)
 	}
