@@ -10,4 +10,4 @@
 
 **Test.** `TestRecoveryProtectsAContainerThatARestrictedScanMisses`, and the tester's script.
 
-**Cost.** A machine of the lost site that is rebuilt with an older release needs an upgrade or `--force`.
+**Cost.** A machine of the lost site that is rebuilt with an older release needs an upgrade or `--ignore-sandboxes`.
