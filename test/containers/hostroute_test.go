@@ -25,3 +25,19 @@ func TestPeerRoutesReturnWithTheHostRouteToTheirGateway(t *testing.T) {
 		require.Less(t, time.Since(startTime), 30*time.Second)
 	})
 }
+
+func TestRoutesLeadToABridgeWhoseGatewayPrecedesItsBlock(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock, "--install-routes", "own", "--scan", "off")
+		addBridge(t, "cni0", gateway+"/12")
+		waitForSuccess(t, "sh", "-c", "ip route show proto 82 | grep cni0")
+		// Audits are 30 s apart, so they can repair only one of these in time.
+		startTime := time.Now()
+		for _, network := range []string{"10.8.0.", "10.9.0.", "10.10.0."} {
+			runCommand(t, "ip", "address", "add", network+"1/24", "dev", "cni0")
+			host.runRinglet("block", "add", network+"0/24")
+			waitForSuccess(t, "sh", "-c", "ip route show proto 82 dev cni0 | grep -F "+network+"0/24")
+		}
+		require.Less(t, time.Since(startTime), 30*time.Second)
+	})
+}

@@ -49,7 +49,12 @@ func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {
+		earlierBlocks := i.blocks
 		ownership, err := i.applyOwnership(false)
+		// A bridge's network in a new block caused no reload when it appeared.
+		if !slices.Equal(earlierBlocks, i.blocks) {
+			i.reload.requestUpdate()
+		}
 		// A route cannot return while its interface is down, which the reload finds out.
 		isRestored := i.table.RestoreRoutes(changes.DeletedRoutes) == nil
 		// After an earlier failure, a reload is already scheduled.
