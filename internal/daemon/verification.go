@@ -136,10 +136,15 @@ func (i *instance) saveProgress(progress verification.Progress) {
 // recordLastAlive never runs on a host that may not allocate, whose next boot would
 // otherwise find a short downtime. An update that is lost only lengthens the downtime.
 func (i *instance) recordLastAlive() {
+	endpoint := i.endpoint
+	// With the fallback in the file, the next boot would take its unchanged address for a new one.
+	if previous := i.readLastEndpoint(); i.lacksAddress && previous != "" {
+		endpoint = previous
+	}
 	for isWritten := false; ; {
 		_ = os.Remove(i.getLongDowntimePath()) // A failure only makes the next downtime a long one.
 		if !isWritten || os.Chtimes(i.getLastAlivePath(), time.Time{}, time.Now()) != nil {
-			isWritten = os.WriteFile(i.getLastAlivePath(), []byte(i.endpoint), 0o600) == nil
+			isWritten = os.WriteFile(i.getLastAlivePath(), []byte(endpoint), 0o600) == nil
 		}
 		select {
 		case <-i.lifetime.Done():

@@ -75,4 +75,24 @@ func TestAddressThatArrivesAfterTheDaemonIsNoNewEndpoint(t *testing.T) {
 	log, err := os.ReadFile(host.LogPath)
 	require.NoError(t, err)
 	require.NotContains(t, string(log), "new_endpoint=true")
+
+	t.Log("a boot that never gets the address leaves the previous endpoint for the next boot")
+	for _, peer := range peers {
+		require.NoError(t, peer.Pause())
+	}
+	require.NoError(t, host.Pause())
+	runScript(t, "ip address flush dev late")
+	lastAlivePath := filepath.Join(host.DataDirectory, "last-alive")
+	require.NoError(t, os.WriteFile(lastAlivePath, []byte("198.18.8.1:6798"), 0o600))
+	previous, err := os.Stat(lastAlivePath)
+	require.NoError(t, err)
+	require.NoError(t, host.Reboot(f.newContext()))
+	f.waitUntil(func(t *assert.CollectT) {
+		current, err := os.Stat(lastAlivePath)
+		require.NoError(t, err)
+		require.True(t, current.ModTime().After(previous.ModTime()) && current.Size() > 0)
+	})
+	content, err := os.ReadFile(lastAlivePath)
+	require.NoError(t, err)
+	require.Equal(t, "198.18.8.1:6798", string(content))
 }

@@ -105,9 +105,9 @@ type Gate struct {
 	// sharedSince holds the time of the latest claim of each address that hosts share.
 	sharedSince       map[block.Offset]time.Duration
 	hasPresumedShared bool
-	// formerlyShared holds the offsets that left sharedSince because a container had got them, which is possible
-	// below cluster version 4. They are findings, but their reservations protect them as well as before.
-	formerlyShared  block.Set
+	// confirmedShared holds the offsets that an owner has confirmed as shared. Below cluster version 4, a container
+	// can get one later. That is a finding, but the reservation protects the offset as well as before.
+	confirmedShared block.Set
 	delayedCommands []func()
 	subscribers     []func()
 }

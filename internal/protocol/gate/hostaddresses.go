@@ -53,7 +53,7 @@ func (g *Gate) ListSharedOffsets() *block.Set {
 func (g *Gate) ListUnsharedAddresses() []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(g.latest.Addresses), func(address netip.Addr) bool {
 		offset, isInside := g.local.Plan().ToOffset(address)
-		return isInside && (g.isShared(offset) || (g.formerlyShared.Contains(offset) && g.latest.isOnlyOnHost(offset) && g.isReservedForHosts(offset)))
+		return isInside && (g.isShared(offset) || (g.confirmedShared.Contains(offset) && g.latest.isOnlyOnHost(offset) && g.isReservedForHosts(offset)))
 	})
 }
 
@@ -78,11 +78,9 @@ func (g *Gate) recordClaim(offset block.Offset, err error) {
 		g.environment.Counters.Increment("gate.addresses_claimed")
 	case errors.As(err, &holder) && g.latest.isOnlyOnHost(offset) && (holder.IsHostInterface() || (holder.IsUnallocated() && g.isReservedForHosts(offset))):
 		g.sharedSince[offset] = g.environment.Now()
+		g.confirmedShared.Add(offset)
 	case err != nil:
 		if g.claimErrors[offset] = err; holder != nil {
-			if g.isShared(offset) {
-				g.formerlyShared.Add(offset)
-			}
 			delete(g.sharedSince, offset)
 		}
 	}
@@ -100,9 +98,9 @@ func (g *Gate) updateShared() {
 			g.sharedSince[offset] = g.environment.Now() - sharedClaimInterval
 		}
 	}
-	for _, offset := range g.formerlyShared.ToArray() {
+	for _, offset := range g.confirmedShared.ToArray() {
 		if !g.latest.isOnlyOnHost(offset) {
-			g.formerlyShared.Remove(offset)
+			g.confirmedShared.Remove(offset)
 		}
 	}
 	maps.DeleteFunc(g.sharedSince, func(offset block.Offset, _ time.Duration) bool { return !g.isShared(offset) })

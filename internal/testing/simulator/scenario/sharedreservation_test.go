@@ -426,3 +426,23 @@ func TestImportDoesNotFreeTheGatewayOfAHostWhoseScanIsOff(t *testing.T) {
 		s.NoError(s.finishImport(hosts[0]))
 	})
 }
+
+func TestVirtualIPBlocksRecoverAfterARestartOfItsDaemon(t *testing.T) {
+	options := smallBlock
+	options.IsMigrated = true
+	runScript(t, options, func(s *script) {
+		surviving, lost := s.AddHosts("a", 3), s.AddHosts("b", 3)
+		s.Bootstrap()
+		virtualIP := lost[0].Allocate("balancer").Wait().Result
+		reservation := block.Reservation{Prefix: netip.PrefixFrom(s.Block.ToAddress(virtualIP), 32), IsStatic: true}
+		s.NoError(surviving[0].ChangePlan(block.Change{Reserved: &reservation}).Wait().Err)
+		surviving[1].Kernel.HostAddresses.Add(virtualIP)
+		s.RunFor(5 * time.Minute)
+		surviving[1].Crash()
+		surviving[1].Start()
+		s.RunFor(5 * time.Minute)
+		simulator.DestroyHosts(lost...)
+		s.RunFor(5 * time.Minute)
+		s.ErrorContains(surviving[0].Recover().Wait().Err, "that an interface has")
+	})
+}
