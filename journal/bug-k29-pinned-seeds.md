@@ -14,15 +14,13 @@
 
 **Cost.** Up to 8 dials per timed-out order, at most every 100 ms. With 113 hosts, `mass-failure` and `herd-1s-split` starved and refused the same numbers of starts on six seeds each. No message changed.
 
-## `TestIdleRingShrinksAndComesToRest`: sites returned too little, fixed
+## `TestIdleRingShrinksAndComesToRest`: sites return too little, open
 
 On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.4 CIDRs (deviation 5.4, at most 49). The limits of 24 and 40 lay inside that spread, and 13 seeds exceeded one. The remaining ranges are over half of their owner's free space, or border only on other sites and exceed what the site may export.
 
-Applying the limits to the mean of 10 seeds made the test pass, but weaker. They apply to each seed again, and the test also requires that no host could return another range.
+Applying the limits to the mean of 10 seeds made the test pass, but weaker. The limits for each seed are now an expected failure, which seed 2 triggers. The test also requires that no host could return another range.
 
-**Fix.** A site returns ranges down to 80% of its target share instead of 90%. It orders from other sites only below 75%. All of 300 seeds meet both limits.
-
-**Cost.** A site can enter a split with a ninth less free space. With 113 hosts and three seeds each, `herd-1s-split`, `hot-site`, `split-surge`, `defragment`, `waves-75` and `leak` starved no start with either value. `leak` needed up to 13% more grants.
+**Failed attempt.** With returns down to 80% of a site's target share instead of 90%, all of 300 seeds met both limits. But an idle fleet could then move space without end ([N426](bug-n426-endless-returns.md)), so that was undone.
 
 ## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, fixed
 

@@ -32,7 +32,7 @@
 | The campaign's reclaims and plan changes | Pass `--skip-silent` | That was the default on a80d4a5, so the same changes happen during faults. Scenarios test the new refusals. |
 | `TestRecoveryFinishesWhileHostsAreReplaced` | Waits while every inventory lists a destroyed machine | The old test required an unsafe release; see [K1](bug-k1-name-matching.md) |
 
-Two refill tests had applied a limit to the mean of several seeds. After the fixes of [K29](bug-k29-pinned-seeds.md), they apply it to each. With those fixes N340 shows at the 14th start, so its two tests check their limits after each of 20 starts instead of once after 10.
+Two refill tests had applied a limit to the mean of several seeds. After the fixes of [K29](bug-k29-pinned-seeds.md), the test of a burst applies it to each. That of the idle ring keeps the mean, and has the limit for each seed as an expected failure. With those fixes N340 shows at the 14th start, so its two tests check their limits after each of 20 starts instead of once after 10.
 
 Two more were made strict again. `TestMemoryIsReleasedAfterEachPeak` allowed 4 of 8 MiB to remain instead of 1, because the runtime keeps several MiB; it now allows 4 of 32. `TestSyncsSurvivePowerLoss` compared device numbers across mounts, and failed when another test took the loop device. It now compares them across the rename, and the rest of the file's ID across the power losses.
 

@@ -133,7 +133,9 @@ func (h dockerHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 			})
 		}
 	}
-	if isHeldByContainer(current.AllocationID, current.Name) {
+	// Until collection has named it, a local Docker allocation can be the auxiliary address of this network's predecessor.
+	isUnnamedLocal := current.Name == "" && allocator.IsDockerID(current.AllocationID) && current.Owner.Name == h.instance.config.Name
+	if isHeldByContainer(current.AllocationID, current.Name) && !isUnnamedLocal {
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	}
 	return nil

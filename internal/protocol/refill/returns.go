@@ -6,10 +6,6 @@ import "ringlet/internal/core/hostid"
 // matchmaker for the domain to count as reachable.
 const minReportingPercent = 95
 
-// minExportRatio is the share of its target down to which a site returns fragments to others.
-// It exceeds rebalanceStartRatio, so that no return causes an order.
-const minExportRatio = 0.8
-
 // returnPolicy is the handover.Policy of a host.
 type returnPolicy struct {
 	*demand
@@ -20,7 +16,7 @@ type returnPolicy struct {
 // without starting to order from them.
 func (p returnPolicy) CountExportable() int {
 	own := p.sites.findInventory(p.host.Member.Self().Domain)
-	return max(0, int(own.computeMeanFree()-minExportRatio*p.sites.computeTargetMean(own)))
+	return max(0, int(own.computeMeanFree()-rebalanceStopRatio*p.sites.computeTargetMean(own)))
 }
 
 // IsScarce reports whether the own site is over 90% full, or its state is unknown.
