@@ -10,7 +10,7 @@
 
 **What remains, and why.** It accepts the address if the owner does not answer. The host then has the same inputs whether or not a container has it. A refusal would keep every new host from creating its network for a whole split.
 
-The first version also refused a local Docker allocation without a name, which failed two tests with a real dockerd. That can be a former auxiliary address, so it is accepted. Collection names a container's allocation after a second.
+The first version also refused a local Docker allocation without a name or from another engine, which failed two tests with a real dockerd. That can be a former auxiliary address, so it is accepted. Collection names a container's allocation after a second.
 
 **Tests.** `TestReservedAuxiliaryAddressOfAContainerIsRefused`. `TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused` is expected to fail.
 

@@ -133,8 +133,8 @@ func (h dockerHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 			})
 		}
 	}
-	// Until collection has named it, a local Docker allocation can be the auxiliary address of this network's predecessor.
-	isUnnamedLocal := current.Name == "" && allocator.IsDockerID(current.AllocationID) && current.Owner.Name == h.instance.config.Name
+	// A local Docker allocation that collection has not named can be the auxiliary address of an earlier network.
+	isUnnamedLocal := (current.Name == "" || current.Name == gc.OtherEngineName) && allocator.IsDockerID(current.AllocationID) && current.Owner.Name == h.instance.config.Name
 	if isHeldByContainer(current.AllocationID, current.Name) && !isUnnamedLocal {
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	}
