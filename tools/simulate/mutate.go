@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -42,17 +43,17 @@ func runMutations(ctx context.Context, names []string, options mutation.Options)
 	})
 	var group errgroup.Group
 	group.SetLimit(1 + runtime.GOMAXPROCS(0)/3)
+	// The tests under test/ run real daemons with deadlines, so their controls end before anything else uses the processors.
+	var concurrentControls []mutation.Mutation
 	for _, control := range mutation.ListControls(mutations) {
-		group.Go(func() error {
-			detection, err := control.Detect(ctx, options)
-			if err == nil && detection.IsDetected() {
-				err = fmt.Errorf("the unmodified code fails: %s", cmp.Or(detection.Scripted, detection.Random))
-			}
-			if err != nil {
-				fmt.Println("FAIL", err)
-			}
+		if !strings.HasPrefix(control.Test.Package, "test/") {
+			concurrentControls = append(concurrentControls, control)
+		} else if err := runControl(ctx, control, options); err != nil {
 			return err
-		})
+		}
+	}
+	for _, control := range concurrentControls {
+		group.Go(func() error { return runControl(ctx, control, options) })
 	}
 	for _, selected := range mutations {
 		group.Go(func() error {
@@ -69,4 +70,15 @@ func runMutations(ctx context.Context, names []string, options mutation.Options)
 		})
 	}
 	return group.Wait()
+}
+
+func runControl(ctx context.Context, control mutation.Mutation, options mutation.Options) error {
+	detection, err := control.Detect(ctx, options)
+	if err == nil && detection.IsDetected() {
+		err = fmt.Errorf("the unmodified code fails: %s", cmp.Or(detection.Scripted, detection.Random))
+	}
+	if err != nil {
+		fmt.Println("FAIL", err)
+	}
+	return err
 }
