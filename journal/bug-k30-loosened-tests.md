@@ -137,4 +137,14 @@ A model that had written none of them read the differences. No earlier configura
 | `agent_test.go` | It no longer reads the cluster ID from disk, because the agent saves that only after the join. `TestFirstUpgradeHasAFallbackAfterAReboot` fails if it is never saved. |
 | `test/kubernetes/evidence_test.go` | It no longer requires a reset machine with its former machine ID to become `verified`. That was the bug N4. |
 
+## Review of the changes from 5bc70967 to 0ce8f53f
+
+A model that had written none of them read every test that lost a line.
+
+- 024cda64 turned the scan off in the test of a lost site. That was weaker, and is reverted.
+- `TestRestartWithoutDNSKeepsTheAdvertisedAddress` now waits for a background write that it had raced with. A kill before that write is untested.
+- The others are as strict or stricter.
+
+Not reviewed: `make mutations` now runs its unmodified tests of real daemons before it loads the processors. One of them had failed there once, on an overloaded machine. Its output was not kept, and repetitions passed.
+
 **Cost.** None in the product.

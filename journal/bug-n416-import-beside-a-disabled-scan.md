@@ -11,3 +11,5 @@
 **Test.** `TestImportDoesNotFreeTheGatewayOfAHostWhoseScanIsOff`, and the tester's script.
 
 **Cost.** One dump of the host's addresses. If that dump fails, the host is still not checked.
+
+**Leads.** A reviewing model read two possible gaps, and reproduced neither. A failed listing of the interfaces would pass the guard. So might a host with `scan = off` whose daemon has only just started.
