@@ -81,6 +81,16 @@ The refusals of `mass-failure` were all on paused or rebooted hosts. The checker
 
 The virtual machine waited 533, 285, 146, 128 and 18 s for its processors. In `release-check` a `leave` found no quorum, 3 of 112 departed hosts still owned space, and `daemon_health` had 33 violations. The first was an upgraded daemon that did not answer in time; the others were not recorded. [K28](bug-k28-lasting-overload.md) compares variants, which attribute much of the added load to the change counts.
 
+**600 daemons on 6b6a59a.** Every run, on the same kind of machine. That commit still had [N426](bug-n426-endless-returns.md). Seed 8512 failed the refusal verdict. All other verdicts passed, except the target for late starts.
+
+| Preset, seeds | Refusals | Proven needless | Slowest, s | Late in the worst 10 s, % | Mean idle, % | Under 5% idle, s |
+|---|---|---|---|---|---|---|
+| `mass-failure`, 8501 to 8503 | 0, 0, 9 | 0, 0, 0 | None, none, 1.48 | 46, 42, 52 | 70, 69, 66 | 1, 0, 1 |
+| `release-check`, 8511 to 8513 | 3,629, 8,654, 4,498 | 0, 0, 0 | 1.49, **2.13**, 1.47 | 63, 99, 69 | 69, 62, 63 | 2, 12, 4 |
+| `waves-75`, 8521 to 8523 | 0, 0, 0 | | | 8.7, 8.5, 44 | 69, 70, 61 | 0, 0, 0 |
+
+The virtual machine waited 13, 567 and 752 s for its processors in each pair of `mass-failure` and `release-check`, and 31, 101 and 685 s in `waves-75`. That may explain seed 8512, which was neither traced nor repeated.
+
 **What remains.** Refusals without idle processors, with [very slow fsyncs](bug-n178-forced-sync.md), and just after a cut.
 
 **Why refusals are late.** We first guessed that the daemon underestimates a request's age, as in [N181](bug-n181-pause-extends-deadline.md). An instrumented build ran `mass-failure` once, with 260 daemons on 4 cores. Of 2,340 refusals, 1,243 came over 2 s after the request or the end of the host's pause, and 1,197 of those were on resumed hosts. There the daemon's own estimate of their age had a median of 2.8 s, and was always beyond the deadline of 1.5 s. Its whole process had got at most 68 ms of processor time while it handled any of them. So an earlier deadline would not have helped most of them.
