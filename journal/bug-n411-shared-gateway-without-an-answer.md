@@ -13,3 +13,5 @@
 **Second fix.** Seed 685203075 at commit aba4f080 stalled with a reservation that had no mark. Below cluster version 4, a request had named the gateway, which is N187's open case. The owner's answer then ended the sharing, and the site was lost. The guards now still accept an address that was shared until such an answer, while it has its static reservation (`TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover`). Accepting every unmarked reservation would have included an operator's virtual IP. That seed passes too.
 
 **Cost.** After such a recovery, a request can name the unmarked gateway until a claim arrives, as N187 describes. A restart of the sharing host's daemon already had that effect.
+
+**Still open.** The second fix also accepted an address that was only presumed to be shared after a restart, which caused [N424](bug-n424-presumed-shared-virtual-ip.md). Without that, the restarted daemon cannot tell such a gateway from a virtual IP, and `recover` is refused. `TestRecoveryFinishesAfterARestartBesideAGatewayThatAContainerGot` replays seed 688072564 as an expected failure.

@@ -17,3 +17,12 @@ func TestReclaimFinishesAfterSeveralRestoresWithAnInheritedAllocation(t *testing
 	}
 	knownbug.ExpectFailure(t, "N427", err)
 }
+
+// A container gets a shared gateway below cluster version 4, and the daemon of a host that shares it then restarts.
+func TestRecoveryFinishesAfterARestartBesideAGatewayThatAContainerGot(t *testing.T) {
+	err := Run(688072564, nil).Err
+	if err != nil {
+		require.ErrorContains(t, err, "a recovery has not finished")
+	}
+	knownbug.ExpectFailure(t, "N411", err)
+}
