@@ -145,6 +145,6 @@ A model that had written none of them read every test that lost a line.
 - `TestRestartWithoutDNSKeepsTheAdvertisedAddress` now waits for a background write that it had raced with. A kill before that write is untested.
 - The others are as strict or stricter.
 
-Not reviewed: `make mutations` now runs its unmodified tests of real daemons before it loads the processors. One of them had failed there once, on an overloaded machine. Its output was not kept, and repetitions passed.
+Not reviewed: `make mutations` now runs its unmodified tests of real daemons before it loads the processors. One of them had failed there once, on an overloaded machine. Its output was not kept, and repetitions passed. A test beside it later failed because it overwrote `portmap` while that was running, which may have been the cause. Those tests now replace a plugin by a rename.
 
 **Cost.** None in the product.

@@ -75,5 +75,11 @@ func waitForSuccess(t testing.TB, arguments ...string) {
 func writeFile(t testing.TB, path, content string) {
 	t.Helper()
 	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	if info, err := os.Stat(path); err == nil && filepath.Dir(path) == pluginDirectory {
+		// The daemon may be running this plugin, and a write to a running executable fails with ETXTBSY.
+		require.NoError(t, os.WriteFile(path+".new", []byte(content), info.Mode()))
+		require.NoError(t, os.Rename(path+".new", path))
+		return
+	}
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
 }
