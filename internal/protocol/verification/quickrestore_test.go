@@ -10,7 +10,6 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -65,11 +64,10 @@ func TestPowerLossDuringATransferNeverLooksLikeARestore(t *testing.T) {
 	})
 }
 
-// The donor and its witnesses have the same inputs as after an ordinary reboot.
 func TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount(t *testing.T) {
-	var violation error
-	for seed := uint64(0); seed < 32 && violation == nil; seed++ {
-		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18"}, 24)
+	t.Parallel()
+	for seed := range uint64(32) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", HasFastBoot: true}, 24)
 		cluster.RunFor(time.Minute)
 		cluster.InterceptMessage = func(message *simulator.Message) {
 			if message.Kind != messaging.KindChangeCounts {
@@ -77,11 +75,7 @@ func TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount(t *testing.
 			}
 		}
 		donor := sites[0][5]
-		donor.ExcludeFromLedger()
 		donor.RestoreDisk(cutPowerAfterTransfer(t, donor, sites[0][23]))
-		if cluster.RunUntil(verification.PeerTimeout, donor.IsServing) {
-			violation = fmt.Errorf("seed %d: %s serves from an image that lacks a transfer", seed, donor)
-		}
+		requireStaleBeforeServing(t, cluster, donor)
 	}
-	knownbug.ExpectFailure(t, "N393", violation)
 }

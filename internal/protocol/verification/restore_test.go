@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -50,10 +51,10 @@ func TestImageThatLacksOnlyAllocationsIsStale(t *testing.T) {
 }
 
 func TestImageThatLacksOnlyAllocationsWaitsForLateAnswers(t *testing.T) {
-	for _, uptime := range bootUptimes {
-		t.Run(uptime.String(), func(t *testing.T) {
+	for _, hasFastBoot := range []bool{false, true} {
+		t.Run(fmt.Sprint("fast boot ", hasFastBoot), func(t *testing.T) {
 			runForSeeds(t, []int{3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
-				cluster.Options.BootUptime = uptime
+				cluster.Options.HasFastBoot = hasFastBoot
 				image := copyBeforeAllocations(t, cluster, hosts[2])
 				cluster.InterceptMessage = func(message *simulator.Message) { cluster.AfterFunc(2*verification.WitnessTimeout, message.Deliver) }
 				hosts[2].RestoreDisk(image)

@@ -105,6 +105,7 @@ func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
 func TestImageThatBootsBeforeItsCountIsRelayedAllocatesNoDuplicate(t *testing.T) {
 	cluster, hosts := startCluster(t, 40)
 	restored := hosts[39]
+	cluster.Options.HasFastBoot = true
 	cluster.RunFor(time.Minute)
 	image := restored.Disk.CopyImage()
 	require.NoError(t, restored.AllocateNext().Wait().Err)
@@ -136,6 +137,7 @@ func TestFalseDeclarationAboutACutOffHostCausesNoDuplicate(t *testing.T) {
 
 func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	cluster, hosts := startCluster(t, 5)
+	cluster.Options.HasFastBoot = true
 	cluster.Isolate(hosts[1])
 	cluster.RunFor(time.Minute)
 	image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])

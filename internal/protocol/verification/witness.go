@@ -66,14 +66,12 @@ func (v *Verifier) isWitnessed() bool {
 }
 
 // hasNewestCount reports whether the witnesses have the last change count that the host sent before its boot.
-// Only its former neighbors have it until their links have failed.
+// Only its former neighbors have it until their links have failed, and only a transfer's recipient may know of that transfer.
 func (v *Verifier) hasNewestCount() bool {
 	if !v.needsAnswers() {
 		return true
 	}
-	adjacent := v.overlay.ListAdjacentNodes()
-	wasNeighbor := func(known witness) bool { return known.hasAnswered && slices.Contains(adjacent, known.node) }
-	return len(adjacent) == 0 || slices.ContainsFunc(v.witnesses, wasNeighbor) || v.isDue(v.loopStartedAt-v.progress.Uptime+RelayTimeout-v.environment.Now())
+	return len(v.overlay.ListAdjacentNodes()) == 0 || v.isDue(v.loopStartedAt-v.progress.Uptime+RelayTimeout-v.environment.Now())
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.

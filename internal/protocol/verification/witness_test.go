@@ -156,14 +156,13 @@ func TestFirstWitnessRepeatsAFinishedProbeAndNothingConfirmsAClone(t *testing.T)
 	require.Equal(t, Pending, o.Progress().Phase)
 }
 
-func TestOnlyAFreshlyBootedMachineWaitsForAFormerNeighbor(t *testing.T) {
+func TestOnlyAFreshlyBootedMachineWaitsForTheRelayOfItsCount(t *testing.T) {
 	for _, test := range []struct {
 		witness  witness
 		uptime   time.Duration
 		expected bool
 	}{
-		{witness{node: 2, hasAnswered: true}, 0, true},
-		{witness{node: 2}, 0, false},
+		{witness{node: 2, hasAnswered: true}, 0, false},
 		{witness{node: 3, hasAnswered: true}, RelayTimeout - time.Second, false},
 		{witness{node: 3, hasAnswered: true}, RelayTimeout, true},
 	} {

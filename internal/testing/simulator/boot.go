@@ -24,7 +24,9 @@ func (h *Host) loadProgress() verification.Progress {
 		return *h.boot.progress
 	}
 	progress := verification.BeginBoot(h.cluster.getWallTime(), h.boot.lastAlive, h.boot.lastEndpoint)
-	progress.Uptime = h.cluster.Options.BootUptime
+	if !h.cluster.Options.HasFastBoot {
+		progress.Uptime = verification.RelayTimeout
+	}
 	return progress
 }
 

@@ -40,8 +40,8 @@ type Options struct {
 	SiteDelay, InterSiteDelay time.Duration
 	// SyncLatency is the duration of one fsync. The default is 300 µs.
 	SyncLatency time.Duration
-	// BootUptime is the uptime that a machine reports to the first process of a boot.
-	BootUptime time.Duration
+	// HasFastBoot makes a machine report an uptime of 0 to the first process of a boot, instead of verification.RelayTimeout.
+	HasFastBoot bool
 	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.
 	FoundingVersion replica.Version
 	// IsMigrated makes init require an import, which Bootstrap finishes.

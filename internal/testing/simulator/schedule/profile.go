@@ -6,7 +6,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -69,7 +68,7 @@ func drawProfile(seed uint64) profile {
 			p.actions = append(p.actions, candidate)
 		}
 	}
-	p.options.BootUptime = drawChoice(random, 0, verification.RelayTimeout)
+	p.options.HasFastBoot = drawChoice(random, true, false)
 	// A migrated cluster has a shared gateway, whose reservation needs an address plan.
 	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap && p.options.FoundingVersion.Supports(replica.FeatureAddressPlan)
 	return p
