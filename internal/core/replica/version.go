@@ -18,14 +18,16 @@ const (
 	Version2
 	// Version3 is the third release, commit a80d4a5.
 	Version3
-	// Version4 is the current release.
+	// Version4 is the fourth release, commit 4c224661.
 	Version4
+	// Version5 is the current release.
+	Version5
 
-	// MinPeerVersion is the cluster version that every peer's daemon must support. The
-	// cluster itself may still be at Version1.
-	MinPeerVersion = Version2
+	// MinPeerVersion is the lowest version of a running cluster, so every peer's daemon must
+	// support it. Lower versions occur only in a stored state, until its node starts.
+	MinPeerVersion = Version4
 	// MaxVersion is the highest cluster version that this daemon supports.
-	MaxVersion = Version4
+	MaxVersion = Version5
 )
 
 // Feature is a format or a rule that an older daemon would misread. Its value is the

@@ -183,6 +183,9 @@ func (n *Node) Start(progress verification.Progress) error {
 		return advice.CauseClusterChanged.Errorf("the data directory belongs to cluster %s, but --cluster-id is %s",
 			genesis.Cluster, n.config.ClusterID)
 	}
+	if err := n.migrateState(); err != nil {
+		return err
+	}
 	if n.stored.Node == 0 || n.mayBeClone(progress) {
 		n.stored.Node, progress.Phase = 0, verification.Confirmed
 		n.Replica.SetIncarnation(ring.FirstIncarnation)

@@ -80,7 +80,7 @@ func (t *linkTable) handlePreamble(l *link, body *preamble) error {
 func checkVersion(name string, maxVersion, clusterVersion replica.Version) error {
 	if maxVersion < replica.MinPeerVersion {
 		return fmt.Errorf("the daemon of host %q supports only cluster version %d, and this release links only to daemons that support version %d; upgrade it",
-			name, replica.MinPeerVersion-1, replica.MinPeerVersion)
+			name, max(maxVersion, replica.Version1), replica.MinPeerVersion)
 	}
 	if maxVersion < clusterVersion {
 		return fmt.Errorf("the cluster version is %d, but the daemon of host %q supports only up to %d; upgrade it, until when it serves only from its own space",

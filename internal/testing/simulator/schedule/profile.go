@@ -41,7 +41,7 @@ func drawProfile(seed uint64) profile {
 			SeedHostCount:   drawChoice(random, 1, 2, 3),
 			SiteDelay:       drawChoice(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 			InterSiteDelay:  drawChoice(random, 5*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
-			FoundingVersion: drawChoice(random, replica.Version1, replica.Version2, replica.Version3, replica.MaxVersion, replica.MaxVersion),
+			FoundingVersion: drawChoice(random, replica.Version4, replica.Version4, replica.Version4, replica.Version5, replica.Version5),
 			HasFenceHook:    random.IntN(2) == 0,
 			EvidenceDelay:   drawChoice(random, 0, 0, 2*time.Second, 10*time.Second),
 		},
@@ -69,8 +69,7 @@ func drawProfile(seed uint64) profile {
 		}
 	}
 	p.options.HasFastBoot = drawChoice(random, true, false)
-	// A migrated cluster has a shared gateway, whose reservation needs an address plan.
-	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap && p.options.FoundingVersion.Supports(replica.FeatureAddressPlan)
+	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap
 	return p
 }
 
