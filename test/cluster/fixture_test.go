@@ -34,6 +34,8 @@ type fixture struct {
 	*cluster.Cluster
 	t          *testing.T
 	startCount atomic.Int64
+	// oldRingletPath is the symbolic link that startClusterOfRelease has created.
+	oldRingletPath string
 
 	mutex   sync.Mutex
 	holders map[netip.Addr]container

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -154,7 +152,7 @@ func (f *fixture) forceSnapshot(host *cluster.Host, releasedID string) {
 
 func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startThirdReleaseCluster(t, 3)
+	f := startReleasedCluster(t, 3)
 	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
 	f.releaseContainers(f.FindHost("a1"))
 	inheritancePath := f.startIsolatedWithInheritance(host, address)
@@ -175,7 +173,7 @@ func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *
 
 func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
 	t.Parallel()
-	f := startThirdReleaseCluster(t, 3)
+	f := startReleasedCluster(t, 3)
 	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
 	f.releaseContainers(f.FindHost("a1"))
 	f.startIsolatedWithInheritance(host, address)
@@ -194,7 +192,7 @@ func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
 // The isolated host lacks the added block, so its log cannot record the allocation before the rollback.
 func TestInheritedAllocationOfAnAddedBlockSurvivesARollback(t *testing.T) {
 	t.Parallel()
-	f := startThirdReleaseCluster(t, 3)
+	f := startReleasedCluster(t, 3)
 	f.mustRun(f.FindHost("a1"), "block", "add", "10.200.0.0/24", "--allow-routed")
 	host := f.addHost("a4")
 	f.startIsolatedWithInheritance(host, netip.MustParseAddr("10.200.0.5"))
@@ -209,9 +207,5 @@ func TestInheritedAllocationOfAnAddedBlockSurvivesARollback(t *testing.T) {
 	f.upgradeHost(host)
 	listed, err := host.ListAllocations()
 	require.NoError(t, err)
-	var violation error
-	if len(listed) == 0 {
-		violation = errors.New("the inherited allocation is lost")
-	}
-	knownbug.ExpectFailure(t, "N318", violation)
+	require.Len(t, listed, 1)
 }

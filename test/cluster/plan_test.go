@@ -24,14 +24,11 @@ func TestUpgradedFullClusterGrowsDuringASplit(t *testing.T) {
 	for _, host := range f.Hosts() {
 		f.upgradeHost(host)
 	}
-	_, err := a1.RunCommand(f.newContext(), "block", "add", "10.8.0.0/24")
-	require.ErrorContains(t, err, "cluster-version raise")
-	f.runCommand(b1, "cluster-version", "raise")
 	f.waitForOutput(b1, "Site a decides", "block", "list")
 	f.requireWholeBlockUsable(b1)
 
 	f.isolateHosts("b")
-	_, err = a1.RunCommand(f.newContext(), "block", "add", "10.8.0.0/24", "--gateway", "10.8.0.254", "--exclude", "10.8.0.16/28", "--skip-silent")
+	_, err := a1.RunCommand(f.newContext(), "block", "add", "10.8.0.0/24", "--gateway", "10.8.0.254", "--exclude", "10.8.0.16/28", "--skip-silent")
 	require.ErrorContains(t, err, `has confirmed it: "b"`)
 	require.Contains(t, f.runCommand(a1, "block", "list"), "10.8.0.254")
 	f.startContainers(a1, 100)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/testing/prerequisite"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -168,13 +169,14 @@ func TestFalseRecoveryWithForkedPlansRaisesTheConflictAlarm(t *testing.T) {
 	assert.NotContains(t, f.mustRun(omitted, "block", "list"), "10.48.0.0/24")
 }
 
-// An upgraded host makes no promise, so the released `recover` fails and leaves the lost site frozen on the other hosts.
+// A later release makes no promise, so the second release's `recover` fails and leaves the lost site frozen on the other hosts.
 func TestRecoverClosesASiteThatTheReleasedDaemonsHaveFrozen(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3, 3)
+	f := startClusterOfRelease(t, prerequisite.SecondRelease, 3, 3)
 	operator, survivor, inventory := f.FindHost("a1"), f.FindHost("b1"), newMachineInventory(t, f.Hosts())
 	f.startContainers(survivor, 5)
-	f.upgradeHost(f.FindHost("a3"))
+	f.restartWithRelease(prerequisite.LatestRelease, f.FindHost("a3"))
+	f.restartWithRelease(prerequisite.SecondRelease)
 	for _, name := range []string{"b2", "b3"} {
 		require.NoError(t, f.FindHost(name).Kill())
 	}
@@ -193,8 +195,7 @@ func TestRecoverClosesASiteThatTheReleasedDaemonsHaveFrozen(t *testing.T) {
 		f.upgradeHost(host)
 	}
 	f.waitForStatusText(survivor, "a recovery of an earlier release did not finish")
-	f.waitForOutput(operator, "cluster-version raise --force", inventory.buildRecoverCommand()...)
-	f.mustRun(operator, "cluster-version", "raise", "--force")
+	f.waitForAgreement()
 	assert.Contains(t, f.mustRun(operator, inventory.buildRecoverCommand()...), "Site b had lost its quorum")
 	f.requireWholeBlockUsable(operator)
 	f.requireAllocationsKept(survivor)

@@ -11,53 +11,49 @@ import (
 	"ringlet/internal/testing/testbed/cluster"
 )
 
-func getReleasedExecutable(t *testing.T) string {
-	return prerequisite.BuildReleasedExecutable(t, os.Getenv(binaryDirectoryVariable))
+func buildExecutable(t *testing.T, commit string) string {
+	return prerequisite.BuildExecutable(t, os.Getenv(binaryDirectoryVariable), commit)
 }
 
-func getThirdReleaseExecutable(t *testing.T) string {
-	return prerequisite.BuildThirdReleaseExecutable(t, os.Getenv(binaryDirectoryVariable))
-}
-
-// runForEachRelease runs test, in parallel, with the executable of each release from which a fleet can upgrade.
-func runForEachRelease(t *testing.T, test func(t *testing.T, executablePath string)) {
-	t.Parallel()
-	for commit, getExecutable := range map[string]func(*testing.T) string{"cc51cfe": getReleasedExecutable, "a80d4a5": getThirdReleaseExecutable} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, getExecutable(t))
-		})
-	}
-}
-
-// startClusterWithExecutable is startCluster with executablePath on every host.
-func startClusterWithExecutable(t *testing.T, executablePath string, siteSizes ...int) *fixture {
+// startClusterOfRelease is startCluster with the executable of commit on every host.
+func startClusterOfRelease(t *testing.T, commit string, siteSizes ...int) *fixture {
 	config := newConfig(t, siteSizes...)
-	config.OldRingletPath = executablePath
-	return startDaemons(t, config).foundCluster()
+	config.OldRingletPath = filepath.Join(t.TempDir(), "ringlet")
+	require.NoError(t, os.Symlink(buildExecutable(t, commit), config.OldRingletPath))
+	f := startDaemons(t, config).foundCluster()
+	f.oldRingletPath = config.OldRingletPath
+	return f
 }
 
 func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
-	return startClusterWithExecutable(t, getReleasedExecutable(t), siteSizes...)
+	return startClusterOfRelease(t, prerequisite.LatestRelease, siteSizes...)
 }
 
-func startThirdReleaseCluster(t *testing.T, siteSizes ...int) *fixture {
-	return startClusterWithExecutable(t, getThirdReleaseExecutable(t), siteSizes...)
-}
-
-// startReleasedClusterAtVersion1 is startReleasedCluster for a fleet that the first
-// release founded, and whose cluster version was never raised.
-func startReleasedClusterAtVersion1(t *testing.T, siteSizes ...int) *fixture {
-	config := newConfig(t, siteSizes...)
-	config.OldRingletPath = filepath.Join(t.TempDir(), "ringlet")
-	firstPath, releasedPath := prerequisite.BuildFirstReleaseExecutable(t, os.Getenv(binaryDirectoryVariable)), getReleasedExecutable(t)
-	require.NoError(t, os.Symlink(firstPath, config.OldRingletPath))
-	f := startDaemons(t, config).foundCluster()
-	require.NoError(t, os.Remove(config.OldRingletPath))
-	require.NoError(t, os.Symlink(releasedPath, config.OldRingletPath))
-	for _, host := range f.Hosts() {
+// restartWithRelease restarts hosts, which upgradeHost has not upgraded, with the executable of commit.
+func (f *fixture) restartWithRelease(commit string, hosts ...*cluster.Host) {
+	require.NoError(f.t, os.Remove(f.oldRingletPath))
+	require.NoError(f.t, os.Symlink(buildExecutable(f.t, commit), f.oldRingletPath))
+	for _, host := range hosts {
 		f.startServing(host)
 	}
+}
+
+func startReleasedClusterAtVersion1(t *testing.T, siteSizes ...int) *fixture {
+	return startUnraisedCluster(t, prerequisite.FirstRelease, siteSizes...)
+}
+
+func startReleasedClusterAtVersion3(t *testing.T, siteSizes ...int) *fixture {
+	return startUnraisedCluster(t, prerequisite.ThirdRelease, siteSizes...)
+}
+
+// startUnraisedCluster is startReleasedCluster for a fleet that commit has founded, and whose version was never raised.
+func startUnraisedCluster(t *testing.T, commit string, siteSizes ...int) *fixture {
+	f := startClusterOfRelease(t, commit, siteSizes...)
+	if commit == prerequisite.FirstRelease {
+		// Only the second release links to daemons of the first.
+		f.restartWithRelease(prerequisite.SecondRelease, f.Hosts()...)
+	}
+	f.restartWithRelease(prerequisite.LatestRelease, f.Hosts()...)
 	return f
 }
 
@@ -66,13 +62,12 @@ func (f *fixture) upgradeHost(host *cluster.Host) {
 	f.startServing(host)
 }
 
-func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) { runForEachRelease(t, testUpgradeUnderLoad) }
-
-func testUpgradeUnderLoad(t *testing.T, executablePath string) {
+func TestFleetUpgradesHostByHostUnderLoad(t *testing.T) {
+	t.Parallel()
 	report := requireCleanReport(t, newCommand(t, t.TempDir(), `ringlet-testbed bench upgrade --json --network proxy --work-dir work
 		--hosts 12 --addresses-per-host 85 --fill 0.8 --start-host-share 0.25 --start-host-interval 2s --starts-per-minute 400000
 		--warm-up-per-second 60000 --rest-time 1s --duration 20s --upgrade-duration 14s --split-duration 3s --burst-duration 0s
-		--departures-per-hour 0 --old-ringlet `+executablePath))
+		--departures-per-hour 0 --old-ringlet `+buildExecutable(t, prerequisite.LatestRelease)))
 	require.Equal(t, 12, report.OpCounts["upgrade"])
 	require.Equal(t, 1, report.OpCounts["command"])
 }
@@ -87,8 +82,8 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 		{"to an old host", "a2", startReleasedCluster},
 		{"to an upgraded host at cluster version 1", "a1", startReleasedClusterAtVersion1},
 		{"to an old host at cluster version 1", "a2", startReleasedClusterAtVersion1},
-		{"to an upgraded host at cluster version 3", "a1", startThirdReleaseCluster},
-		{"to an old host at cluster version 3", "a2", startThirdReleaseCluster},
+		{"to an upgraded host at cluster version 3", "a1", startReleasedClusterAtVersion3},
+		{"to an old host at cluster version 3", "a2", startReleasedClusterAtVersion3},
 	} {
 		t.Run(direction.name, func(t *testing.T) {
 			t.Parallel()
@@ -104,11 +99,8 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 
 // Old daemons decide and relay epochs that hold the answers of the upgraded hosts' fence hooks.
 func TestDestroyedHostsAreReclaimedThroughoutAnUpgrade(t *testing.T) {
-	runForEachRelease(t, testReclaimDuringUpgrade)
-}
-
-func testReclaimDuringUpgrade(t *testing.T, executablePath string) {
-	f := startClusterWithExecutable(t, executablePath, 7)
+	t.Parallel()
+	f := startReleasedCluster(t, 7)
 	hosts := f.Hosts()
 	reclaimHost := func(destroyed *cluster.Host) {
 		f.destroyHost(destroyed)
@@ -127,11 +119,8 @@ func testReclaimDuringUpgrade(t *testing.T, executablePath string) {
 }
 
 func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
-	runForEachRelease(t, testRefusalAfterRaise)
-}
-
-func testRefusalAfterRaise(t *testing.T, executablePath string) {
-	f := startClusterWithExecutable(t, executablePath, 4)
+	t.Parallel()
+	f := startReleasedCluster(t, 4)
 	upgraded, outdated := f.FindHost("a1"), f.FindHost("a4")
 	for _, host := range f.Hosts()[:3] {
 		f.upgradeHost(host)
@@ -146,6 +135,48 @@ func testRefusalAfterRaise(t *testing.T, executablePath string) {
 	f.startContainers(outdated, 10)
 
 	f.upgradeHost(outdated)
-	f.waitForOutput(outdated, "The cluster version is 4.", "cluster-version")
+	f.waitForOutput(outdated, "The cluster version is 5.", "cluster-version")
 	f.startContainers(outdated, usableAddressCount-10)
+}
+
+func TestDaemonOfTheThirdReleaseIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startClusterOfRelease(t, prerequisite.ThirdRelease, 4)
+	upgraded, outdated := f.FindHost("a1"), f.FindHost("a4")
+	f.startContainers(upgraded, 5)
+	for _, host := range f.Hosts()[:3] {
+		f.upgradeHost(host)
+	}
+	const refusal = `the daemon of host "a4" supports only cluster version 3`
+	f.waitForOutput(upgraded, refusal, "status")
+	f.waitForOutput(outdated, refusal, "status")
+	f.waitForOutput(upgraded, "The cluster version is 4.", "cluster-version")
+	f.startContainers(outdated, 10)
+
+	f.upgradeHost(outdated)
+	f.requireWholeBlockUsable(outdated)
+	f.requireAllocationsKept(upgraded)
+}
+
+func TestFleetAtVersion4RollsBack(t *testing.T) {
+	t.Parallel()
+	for name, startCluster := range map[string]func(*testing.T, ...int) *fixture{
+		"founded at version 4":    startReleasedCluster,
+		"migrated from version 1": startReleasedClusterAtVersion1,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startCluster(t, 3, 2)
+			for _, host := range f.Hosts() {
+				f.upgradeHost(host)
+				f.startContainers(host, 5)
+			}
+			for _, host := range f.Hosts() {
+				host.RollBack()
+				f.requireAllocationsKept(f.startServing(host))
+			}
+			f.waitForOutput(f.FindHost("b1"), "The cluster version is 4.", "cluster-version")
+			f.requireWholeBlockUsable(f.FindHost("b1"))
+		})
+	}
 }

@@ -88,6 +88,7 @@ type version2State struct {
 // firstReleasePlan is the address plan of a fixture without Version2.
 var firstReleasePlan = api.Plan{Blocks: []api.Block{{
 	CIDR:       netip.MustParsePrefix(blockCIDR),
+	Gateway:    netip.MustParseAddr("10.32.0.1"),
 	Exclusions: []netip.Prefix{netip.MustParsePrefix("10.32.0.0/31"), netip.MustParsePrefix("10.32.1.255/32")},
 }}}
 
@@ -106,13 +107,11 @@ func getHostState(t *testing.T, host *daemontest.Host) hostState {
 		RingDigest: status.RingDigest, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount,
 		Allocations: host.ListAddresses(), Members: members.Members, Ranges: ring.Ranges,
 	}
-	if status.ClusterVersion >= 2 {
-		plan, err := client.Get[api.Plan](t.Context(), host.Client, api.PlanPath)
-		require.NoError(t, err)
-		list, err := client.Get[api.AllocationList](t.Context(), host.Client, api.AllocationsPath)
-		require.NoError(t, err)
-		state.Version2 = &version2State{Plan: plan, Allocations: list.Allocations}
-	}
+	plan, err := client.Get[api.Plan](t.Context(), host.Client, api.PlanPath)
+	require.NoError(t, err)
+	list, err := client.Get[api.AllocationList](t.Context(), host.Client, api.AllocationsPath)
+	require.NoError(t, err)
+	state.Version2 = &version2State{Plan: plan, Allocations: list.Allocations}
 	return state
 }
 
@@ -153,11 +152,12 @@ func finishEarlierRecovery(t *testing.T, hosts []*daemontest.Host) {
 	for _, host := range hosts {
 		inventoryCommand += " " + host.Config.Name
 	}
-	for _, arguments := range [][]string{{"cluster-version", "raise", "--force"}, {"recover", "--inventory-command", inventoryCommand}} {
-		var output strings.Builder
-		arguments = append(arguments, "--runtime-dir", hosts[0].Config.Storage.RuntimeDirectory, "--config", os.DevNull)
-		require.Zero(t, cli.Run(t.Context(), arguments, nil, &output, &output), &output)
+	var output strings.Builder
+	arguments := []string{
+		"recover", "--inventory-command", inventoryCommand,
+		"--runtime-dir", hosts[0].Config.Storage.RuntimeDirectory, "--config", os.DevNull,
 	}
+	require.Zero(t, cli.Run(t.Context(), arguments, nil, &output, &output), &output)
 }
 
 // restoreHosts returns the stopped hosts of a fixture, and its address plan. It checks
@@ -190,11 +190,32 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 			}
 		}
 		host := startSavedHost(t, fixtureDirectory, expected)
-		require.Equal(t, expected, getHostState(t, host))
+		actual := getHostState(t, host)
+		if expected.Version2 == nil {
+			require.Equal(t, firstReleasePlan.Blocks, actual.Version2.Plan.Blocks)
+			storedDigest := restoreNode(t, copySavedHost(t, fixtureDirectory, expected)).Replica.Ring().Digest()
+			actual.Version2, actual.RingDigest = nil, fmt.Sprintf("%016x", storedDigest)
+			expected.poolNetworkAddress()
+		}
+		require.Equal(t, expected, actual)
 		host.Stop()
 		hosts = append(hosts, host)
 	}
 	return hosts, plan
+}
+
+// poolNetworkAddress applies the only change that the migration of a version 1 state makes to the ring: the owner
+// of the block's first address gives it to its domain's pool, which selects the site that decides the address plan.
+func (s *hostState) poolNetworkAddress() {
+	first := s.Ranges[0]
+	if first.Owner != s.HostID {
+		return
+	}
+	domain, _, _ := strings.Cut(s.HostID, "-")
+	s.Ranges[0].First = first.First.Next()
+	s.Ranges = slices.Insert(s.Ranges, 0, api.Range{First: first.First, Last: first.First, Owner: domain + "-0-0000000000000000"})
+	s.OwnedCount--
+	s.Members[slices.IndexFunc(s.Members, func(member api.Member) bool { return member.ID == s.HostID })].OwnedCount--
 }
 
 // copySavedHost returns a stopped host with a new copy of the data directory that expected describes.

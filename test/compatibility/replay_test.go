@@ -44,15 +44,19 @@ func parseLog(t *testing.T, dataDirectory string) logformat.Contents {
 	return contents
 }
 
-// replayLog restores the log of a stopped host into a node that never starts.
-func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
+// restoreNode restores the log of a stopped host into a node that never starts.
+func restoreNode(t *testing.T, host *daemontest.Host) *node.Node {
 	loop := eventloop.Start()
-	defer loop.Stop()
+	t.Cleanup(loop.Stop)
 	restored := node.New(node.Config{Block: host.Config.Block}, &env.Environment{
 		Loop: loop, Random: rand.New(rand.NewPCG(0, 0)), Log: env.NewLog(nil), Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
 	}, nil)
 	require.NoError(t, logformat.VisitEntries(parseLog(t, host.Config.Storage.DataDirectory).State.Entries, restored.Restore))
+	return restored
+}
 
+func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
+	restored := restoreNode(t, host)
 	state := &replayedState{
 		AllocationKinds: map[string]allocator.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
 		ClosureProgress: map[string]epoch.ClosureProgress{}, Entries: map[string]string{},

@@ -41,6 +41,6 @@ func TestGuardRefusesWhileAReleasedDaemonCannotScan(t *testing.T) {
 		})
 		require.Regexp(t, `(?s)no complete scan.*"released" \(.*input/output error`, operator.failRinglet("block", "add", addedBlock))
 		tracer.stopWithSignal(os.Interrupt)
-		require.Regexp(t, `not checked.*\n +released .*too old`, operator.runRinglet("block", "add", addedBlock))
+		require.NotContains(t, operator.runRinglet("block", "add", addedBlock), "not checked")
 	})
 }

@@ -76,20 +76,6 @@ func checkGatedAddressListing(t *testing.T, version replica.Version) {
 	require.Empty(t, observer.Node.Replica.Epoch(holderID.Domain).ListUnowned())
 }
 
-func TestLeaveAtVersion2NamesTheSuspendedHolderThatPreventsIt(t *testing.T) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 5)
-	holder, owner := cluster.Hosts[1], cluster.Hosts[2]
-	offset := refilltest.FindLowestFree(owner)
-	owner.Crash()
-	holder.ExcludeFromLedger()
-	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
-	cluster.RunFor(time.Minute)
-	holder.Crash()
-	owner.Start()
-	cluster.RunFor(time.Minute)
-	require.ErrorContains(t, owner.Leave().Wait().Err, fmt.Sprintf("host %q, which uses", holder.Config.Name))
-}
-
 func TestStaticAddressStaysIfItsListedHolderNoLongerHasIt(t *testing.T) {
 	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	holder, owner := cluster.Hosts[1], cluster.Hosts[2]

@@ -119,23 +119,6 @@ func TestReclaimWaitsForAJoinerWhosePeersHaveAllRestarted(t *testing.T) {
 	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
 }
 
-func TestVersionRaiseLogsAndFloodsKnownJoiners(t *testing.T) {
-	cluster, hosts, previousID, successor := pauseJoiningSuccessorAtVersion(t, replica.Version3)
-	hosts[1].Reboot()
-	cluster.RunFor(time.Minute)
-	require.Empty(t, hosts[1].Node.Joiners.ListJoiners())
-	require.NoError(t, hosts[0].ForceVersion().Wait().Err)
-	cluster.RunFor(10 * time.Second)
-	for _, host := range hosts {
-		host.Reboot()
-	}
-	cluster.RunFor(time.Minute)
-	for _, host := range hosts {
-		require.Len(t, host.Node.Joiners.ListJoiners(), 1, host.String())
-	}
-	requireRefusal(t, hosts[0].Reclaim(true, previousID).Wait().Err, advice.CauseJoinerSilent, successor.Config.Endpoint)
-}
-
 // cutOffJoinerWithItsPeer returns a member, and an identity whose successor has had a link only to
 // one other member, for linkDuration. Both are now cut off.
 func cutOffJoinerWithItsPeer(t *testing.T, linkDuration time.Duration) (*simulator.Host, hostid.ID) {

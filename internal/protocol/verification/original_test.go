@@ -15,7 +15,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -56,21 +55,6 @@ func TestOriginalKeepsItsAllocationsAfterItsCloneWasConfirmed(t *testing.T) {
 	require.NoError(t, peer.ReclaimSkippingSilent(previousID).Wait().Err)
 	cluster.RunFor(10 * time.Second)
 	requireOwnedAllocations(t, successor, expected)
-}
-
-func TestReclaimWaitsForTheReleaseOfInheritedAllocationsBelowVersion4(t *testing.T) {
-	cluster, original, clone := cloneCutOffHostWithOptions(t, simulator.Options{FoundingVersion: replica.Version3})
-	expected, previousID, peer := listOffsetsByID(original), original.ID(), cluster.Hosts[0]
-	clone.CutPower()
-	successor := healOriginal(t, cluster, original, clone)
-	clone.Destroy()
-	cluster.RunFor(30 * time.Second)
-	require.ErrorContains(t, peer.ReclaimSkippingSilent(previousID).Wait().Err, "release any allocation")
-	for id := range expected {
-		require.NoError(t, successor.Release(id).Wait().Err)
-	}
-	original.Destroy()
-	require.NoError(t, peer.Reclaim(true, previousID).Wait().Err)
 }
 
 func requireOwnedAllocations(t *testing.T, host *simulator.Host, expected map[string]block.Offset) {

@@ -10,33 +10,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// The commits of the releases.
 const (
-	// firstReleaseCommit founds clusters at cluster version 1.
-	firstReleaseCommit = "4aa8a3e"
-	// A fleet must upgrade host by host from releasedCommit, and from thirdReleaseCommit.
-	releasedCommit     = "cc51cfe"
-	thirdReleaseCommit = "a80d4a5"
+	// FirstRelease, SecondRelease and ThirdRelease found clusters at the cluster versions 1, 2 and 3.
+	// The current daemon opens their data directories, and refuses their links.
+	FirstRelease  = "4aa8a3e"
+	SecondRelease = "cc51cfe"
+	ThirdRelease  = "a80d4a5"
+	// LatestRelease is the one from which a fleet upgrades host by host.
+	LatestRelease = "4c224661"
 )
 
 var buildMutex sync.Mutex
 
-// BuildReleasedExecutable returns the path of the released ringlet, which it builds
-// in parentDirectory unless it is there.
+// BuildReleasedExecutable is BuildExecutable for LatestRelease.
 func BuildReleasedExecutable(t testing.TB, parentDirectory string) string {
-	return buildExecutable(t, parentDirectory, releasedCommit)
+	return BuildExecutable(t, parentDirectory, LatestRelease)
 }
 
-// BuildFirstReleaseExecutable is BuildReleasedExecutable for the release before it.
-func BuildFirstReleaseExecutable(t testing.TB, parentDirectory string) string {
-	return buildExecutable(t, parentDirectory, firstReleaseCommit)
-}
-
-// BuildThirdReleaseExecutable is BuildReleasedExecutable for the release after it.
-func BuildThirdReleaseExecutable(t testing.TB, parentDirectory string) string {
-	return buildExecutable(t, parentDirectory, thirdReleaseCommit)
-}
-
-func buildExecutable(t testing.TB, parentDirectory, commit string) string {
+// BuildExecutable returns the path of the ringlet of commit, which it builds in parentDirectory unless it is there.
+func BuildExecutable(t testing.TB, parentDirectory, commit string) string {
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	directory := filepath.Join(parentDirectory, commit)
@@ -49,14 +42,14 @@ func buildExecutable(t testing.TB, parentDirectory, commit string) string {
 	return path
 }
 
-// ExtractReleasedSource returns a directory in parentDirectory with the released source.
+// ExtractReleasedSource returns a directory in parentDirectory with the source of LatestRelease.
 func ExtractReleasedSource(t testing.TB, parentDirectory string) string {
-	return extractSource(t, parentDirectory, releasedCommit)
+	return extractSource(t, parentDirectory, LatestRelease)
 }
 
-// ExtractThirdReleaseSource is ExtractReleasedSource for the release after it.
+// ExtractThirdReleaseSource is ExtractReleasedSource for ThirdRelease.
 func ExtractThirdReleaseSource(t testing.TB, parentDirectory string) string {
-	return extractSource(t, parentDirectory, thirdReleaseCommit)
+	return extractSource(t, parentDirectory, ThirdRelease)
 }
 
 func extractSource(t testing.TB, parentDirectory, commit string) string {
