@@ -1,5 +1,7 @@
 # K8: a second `init` out of every member's reach
 
+**Status.** Fixed by the [founding token](founding-token.md), which refutes the proof below and replaces the record beside the key file.
+
 **Found.** The documents stated it as an assumption. A reinstalled only seed without `cluster-id` founds a second cluster if `init` runs while it is cut off.
 
 **Cause.** The host has no trace of the first cluster.

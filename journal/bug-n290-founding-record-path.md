@@ -1,5 +1,7 @@
 # N290: another spelling of `data-dir` allowed a second cluster
 
+**Status.** The [founding token](founding-token.md) has replaced this record.
+
 **Found by.** A model that read the code. Another reproduced it on the executables.
 
 **Symptom.** A founder that was cut off and had lost its data directory founded a second cluster, if `data-dir` now ended in a slash or named another directory.

@@ -12,4 +12,4 @@
 
 **Cost.** Any TLS client that fails the certificate check on the peer port, and, until [N183](bug-n183-unrelated-cluster-prevents-init.md), any cluster that still dials a reused machine, delays a first `init` until a minute after its last attempt. The error names its address. That breaks no promise: such a client cannot be told from a member with another key, for which P40 requires the refusal. A waiting host adds a TLS server name to its dials, which older daemons ignore.
 
-**Still open.** `TestUnrelatedTLSClientDoesNotPreventInit` shows that delay, and is expected to fail.
+**Later.** Every peer now names its block in its TLS server name, so only a dialer that does prevents `init`. `TestUnrelatedTLSClientDoesNotPreventInit` passes.

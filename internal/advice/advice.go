@@ -28,8 +28,9 @@ func SuggestDeclaration(identity fmt.Stringer) string {
 }
 
 var nextSteps = map[Cause]string{
-	CauseNotJoined:            "`ringlet status` says what the host waits for.",
-	CauseEarlierCluster:       "The host joins that cluster once it reaches a member. If all of that cluster's hosts are reset or gone for good, and its containers have ended or `init --import` will import them, delete that file and repeat the command.",
+	CauseNotJoined: "`ringlet status` says what the host waits for.",
+	CauseNoFoundingToken: "If the block has a cluster, this host joins it once it reaches a member. For the block's first cluster, move the token beside one host's key file. " +
+		"If every host of an earlier cluster is reset or gone for good, and its containers have ended or `init --import` will import them, run `ringlet init --without-token` once, by hand.",
 	CauseNoSeeds:              "If this is the block's only cluster, run `ringlet init --standalone`.",
 	CauseFoundedWithoutImport: "`ringlet import PATH` still works, and reports the addresses that are taken.",
 	CauseNoQuorum:             "`ringlet check` names the hosts that do not answer, and the next step.",

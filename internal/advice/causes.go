@@ -7,7 +7,7 @@ type Cause string
 // field "cause", and package cli prints the next step on a line of its own.
 const (
 	CauseNotJoined            Cause = "not_joined"
-	CauseEarlierCluster       Cause = "earlier_cluster"
+	CauseNoFoundingToken      Cause = "no_founding_token"
 	CauseNoSeeds              Cause = "no_seeds"
 	CauseFoundedWithoutImport Cause = "founded_without_import"
 	CauseNoQuorum             Cause = "no_quorum"

@@ -6,6 +6,8 @@ import "net/netip"
 type InitRequest struct {
 	// IsStandalone permits founding without seeds.
 	IsStandalone bool `json:"standalone,omitempty"`
+	// WithoutToken permits founding although no founder has the founding token.
+	WithoutToken bool `json:"without_token,omitempty"`
 	// NeedsImport restricts the new cluster to claims until ImportFinishPath.
 	NeedsImport bool `json:"import,omitempty"`
 	// AllowsRouted accepts a block to which a host has a route.

@@ -41,6 +41,8 @@ func (app *application) newInitCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&request.NeedsImport, "import", false, "hand out no new address until ringlet import --finish")
 	command.Flags().BoolVar(&request.IsStandalone, "standalone", false, "found a cluster although the daemon has no --join seeds")
+	command.Flags().BoolVar(&request.WithoutToken, "without-token", false,
+		"found a cluster although no host has the founding token of ringlet keygen; never use it in provisioning")
 	addAllowRoutedFlag(command, &request.AllowsRouted)
 	return command
 }

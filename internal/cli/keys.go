@@ -24,11 +24,12 @@ func (app *application) newKeygenCommand() *cobra.Command {
 				return err
 			}
 			keys := clusterkey.Keyring{clusterkey.GenerateKey()}
-			if err := keys.CreateFile(arguments[0]); err != nil {
+			if err := keys.CreateFileWithToken(arguments[0]); err != nil {
 				return err
 			}
 			return app.printResult(api.KeyList{Fingerprints: daemon.ListFingerprints(keys)}, func(text *printer) {
 				text.printLinef("Wrote key %s to %s. Copy this file to every host, and keep it secret.", keys[0].Fingerprint(), arguments[0])
+				text.printLinef("Wrote %s, which permits one `ringlet init`. Keep it on only one host.", arguments[0]+clusterkey.TokenSuffix)
 			})
 		},
 	}
@@ -86,7 +87,11 @@ func addKeys(keys clusterkey.Keyring, path string) (clusterkey.Keyring, error) {
 	if len(keys) > clusterkey.MaxKeyCount {
 		return nil, fmt.Errorf("%d keys exceed the limit of %d; remove an old key first", len(keys), clusterkey.MaxKeyCount)
 	}
-	return keys, err
+	if err != nil {
+		return nil, err
+	}
+	// The added keys now belong to a cluster.
+	return keys, clusterkey.DeleteTokens(path)
 }
 
 func promoteKey(keys clusterkey.Keyring, fingerprint string) (clusterkey.Keyring, error) {

@@ -170,7 +170,7 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "ringlet adopt-state")
 
 	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, nil)
-	require.ErrorContains(t, err, "this host belonged to cluster")
+	require.ErrorContains(t, err, "no waiting host has the founding token")
 	foundSecondCluster(t, host).MustAllocate("web-2")
 	host.Stop()
 	selecting := host.Config.Storage

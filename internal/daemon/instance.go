@@ -160,6 +160,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	}, i.environment, i.transport)
 	i.node.Allocator.SetHostNamespace(identifyHostNamespace())
 	i.node.Verifier.SetAliasCheck(i.isEndpointAlias)
+	i.node.Founder.SetToken(foundingToken{i})
 	i.requests = i.newRequestService()
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err

@@ -18,7 +18,6 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/clusterkey"
-	"ringlet/internal/testing/knownbug"
 )
 
 func hasPeerProblem(overview api.Overview) bool { return len(overview.PeerProblems) > 0 }
@@ -46,7 +45,8 @@ func TestInitIsRefusedWhileAnIncompatibleMemberMakesContact(t *testing.T) {
 	t.Parallel()
 	for expected, configure := range map[string]func(*testing.T, *daemontest.Host){
 		"different cluster key": func(t *testing.T, host *daemontest.Host) {
-			require.NoError(t, clusterkey.Keyring{{2}}.ReplaceFile(host.Config.KeyFile))
+			host.Config.KeyFile += ".new"
+			require.NoError(t, clusterkey.Keyring{{2}}.CreateFileWithToken(host.Config.KeyFile))
 		},
 		"correct --cidr": func(t *testing.T, host *daemontest.Host) {
 			host.Config.Block = daemontest.NewHost(t, "a-3", "10.0.0.0/10").Config.Block
@@ -87,7 +87,8 @@ func TestOnlyAClusterThatMayUseTheBlockPreventsInit(t *testing.T) {
 				_, err := client.Post[json.RawMessage](t.Context(), member.Client, api.PlanChangePath, api.PlanChange{AddedBlock: &api.Block{CIDR: netip.MustParsePrefix(newCIDR)}})
 				require.NoError(t, err)
 			}
-			require.NoError(t, clusterkey.Keyring{key}.ReplaceFile(seed.Config.KeyFile))
+			seed.Config.KeyFile += ".new"
+			require.NoError(t, clusterkey.Keyring{key}.CreateFileWithToken(seed.Config.KeyFile))
 			member.Stop()
 			member.Config.Seeds = []string{seed.Start().Daemon.Endpoint()}
 			member.Start()
@@ -112,7 +113,5 @@ func TestUnrelatedTLSClientDoesNotPreventInit(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	seed.WaitUntil("a refusal", hasPeerProblem)
-	_, err = client.Post[api.InitResult](t.Context(), seed.Client, api.InitPath, nil)
-	knownbug.ExpectFailure(t, "N5", err)
-	require.ErrorContains(t, err, "different cluster key")
+	seed.InitCluster()
 }

@@ -8,14 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/daemon"
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/testing/knownbug"
 )
 
-// foundSecondCluster gives a host without its disk an identity. It first removes the record that prevents that.
+// foundSecondCluster gives a host without its disk an identity.
 func foundSecondCluster(t *testing.T, host *daemontest.Host) *daemontest.Host {
-	require.NoError(t, os.Remove(host.Config.KeyFile+daemon.FoundingRecordSuffix))
+	_, err := client.Post[api.InitResult](t.Context(), host.Client, api.InitPath, api.InitRequest{WithoutToken: true})
+	require.NoError(t, err)
 	return host.InitCluster()
 }
 

@@ -19,12 +19,7 @@ func runCommand[Request, Result any](i *instance, run func(Request, func(Result,
 func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) {
 	listener, _ := i.transport.Address().(*net.TCPAddr)
 	lacksSeeds := len(i.config.Seeds) == 0 && i.config.ClusterID == 0 && !listener.IP.IsLoopback()
-	result, err := runCommand(i, i.commands.InitCluster, command.InitRequest{InitRequest: request, LacksSeeds: lacksSeeds, EarlierCluster: i.config.explainEarlierCluster()})
-	if err == nil {
-		if err := i.config.saveFoundingRecord(result.Cluster.String()); err != nil {
-			i.logger.Info("cannot record the cluster beside the key file; only cluster-id prevents a second init", "error", err)
-		}
-	}
+	result, err := runCommand(i, i.commands.InitCluster, command.InitRequest{InitRequest: request, LacksSeeds: lacksSeeds})
 	return api.InitResult{ClusterID: result.Cluster.String(), IsNew: result.IsNew, IsImporting: result.IsImporting, MemberCount: result.MemberCount}, err
 }
 

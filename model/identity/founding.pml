@@ -5,6 +5,7 @@
  *
  *   HAS_CLUSTER_ID  1: the reinstalled seed is configured with --cluster-id.
  *   MAY_SPLIT       1: the member may be cut off from the seed while init listens.
+ *   NEEDS_TOKEN     0: init has --without-token, or provisioning restores the token.
  */
 
 #include "../check.pml"
@@ -12,6 +13,7 @@
 mtype = { second_cluster };
 mtype = { seed_rejoined };
 mtype = { redial_members, watch_seeds, join_on_contact, listen_before_founding, never_found_with_cluster_id };
+mtype = { require_token, delete_token };
 
 byte seed_cluster = 1;
 /* The member's table lists the seed's endpoint until its old identity is fenced. */
@@ -19,6 +21,8 @@ bool is_seed_listed = true;
 bool is_split, is_listening, has_been_contacted, has_heard_cluster;
 
 #define MEMBER_DIALS (!is_split && (is_seed_listed -> IS_ENFORCED(redial_members) : IS_ENFORCED(watch_seeds)))
+/* The founding of cluster 1 has deleted the only token. */
+#define LACKS_TOKEN (NEEDS_TOKEN && IS_ENFORCED(delete_token))
 
 active proctype environment() {
   do
@@ -37,7 +41,8 @@ active proctype environment() {
   }
   :: d_step { seed_cluster == 0 && !(HAS_CLUSTER_ID && IS_ENFORCED(never_found_with_cluster_id)) -> is_listening = true }
   /* The only assumption about time: a member that dials does so within the listening period. */
-  :: d_step { is_listening && !has_heard_cluster && (has_been_contacted || !MEMBER_DIALS || !IS_ENFORCED(listen_before_founding)) ->
+  :: d_step { is_listening && !(LACKS_TOKEN && IS_ENFORCED(require_token)) && !has_heard_cluster &&
+      (has_been_contacted || !MEMBER_DIALS || !IS_ENFORCED(listen_before_founding)) ->
     seed_cluster = 2; is_listening = false;
     report_violation(second_cluster)
   }

@@ -103,9 +103,11 @@ func TestSeedWithClusterIDFoundsNothingWhileCutOff(t *testing.T) {
 func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
-	f.reinstallHost(seed)
+	require.NoError(t, seed.EraseState())
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
+	_, err := seed.RunCommand(f.newContext(), "init", "--without-token")
+	require.NoError(t, err)
 	foreignID := f.getClusterID(seed)
 	require.NoError(t, f.Heal())
 	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")

@@ -100,7 +100,7 @@ func TestMismatchedHostKeepsItsState(t *testing.T) {
 	foreign := f.addHost("b1")
 	delete(foreign.Flags, "join")
 	require.NoError(t, foreign.Start(f.newContext()))
-	_, err = foreign.RunCommand(f.newContext(), "init")
+	_, err = foreign.RunCommand(f.newContext(), "init", "--without-token")
 	require.NoError(t, err)
 	requireRefusal(foreign, "join", host.Flags["join"], "belongs to cluster")
 	require.NoError(t, foreign.Kill())

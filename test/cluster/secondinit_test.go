@@ -1,24 +1,13 @@
 package cluster_test
 
 import (
-	"errors"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/daemon"
-	"ringlet/internal/testing/knownbug"
-	"ringlet/internal/testing/testbed/cluster"
 )
 
-// reinstallHost leaves host only its key and its settings.
-func (f *fixture) reinstallHost(host *cluster.Host) {
-	require.NoError(f.t, host.EraseState())
-	require.NoError(f.t, os.RemoveAll(host.Flags["key-file"]+daemon.FoundingRecordSuffix))
-}
-
-func TestInitOnACutOffFounderThatHasLostItsDataDirectoryFoundsNothing(t *testing.T) {
+// The host has only its key and its settings, like a reinstalled one.
+func TestInitOnACutOffReinstalledSeedFoundsNothing(t *testing.T) {
 	t.Parallel()
 	f, seed := startClusterWithOneSeed(t)
 	expected := f.getClusterID(seed)
@@ -26,24 +15,10 @@ func TestInitOnACutOffFounderThatHasLostItsDataDirectoryFoundsNothing(t *testing
 	f.isolateHosts(seed.Name)
 	require.NoError(t, seed.Start(f.newContext()))
 	_, err := seed.RunCommand(f.newContext(), "init")
-	require.ErrorContains(t, err, "belonged to cluster "+expected)
+	require.ErrorContains(t, err, "no waiting host has the founding token")
 	require.NoError(t, f.Heal())
 	require.NoError(t, seed.WaitUntilServing(f.newContext()))
 	require.Equal(t, expected, f.getClusterID(seed))
-}
-
-func TestInitOnACutOffReinstalledSeedFoundsNothing(t *testing.T) {
-	t.Parallel()
-	f, seed := startClusterWithOneSeed(t)
-	f.reinstallHost(seed)
-	f.isolateHosts(seed.Name)
-	require.NoError(t, seed.Start(f.newContext()))
-	var violation error
-	if output, err := seed.RunCommand(f.newContext(), "init"); err == nil {
-		require.Contains(t, output, "Founded cluster")
-		violation = errors.New("init founded a second cluster on the block")
-	}
-	knownbug.ExpectFailure(t, "K8", violation)
 }
 
 // These are the steps of docs/migration.md.
@@ -56,9 +31,8 @@ func TestForgottenImportIsRepeatedAsTheRefusalAdvises(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, host.Start(f.newContext()))
 	_, err = host.RunCommand(f.newContext(), "init", "--import")
-	require.ErrorContains(t, err, "`init --import` will import them, delete that file")
-	require.NoError(t, os.Remove(host.Flags["key-file"]+daemon.FoundingRecordSuffix))
-	output, err := host.RunCommand(f.newContext(), "init", "--import")
+	require.ErrorContains(t, err, "`init --import` will import them, run `ringlet init --without-token`")
+	output, err := host.RunCommand(f.newContext(), "init", "--import", "--without-token")
 	require.NoError(t, err)
 	require.Contains(t, output, "Founded cluster")
 }

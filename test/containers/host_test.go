@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/clusterkey"
 )
 
 const (
@@ -50,7 +52,7 @@ func newHost(t testing.TB, wrapper []string, flags ...string) *host {
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	started := &host{t: t, runtimeDirectory: filepath.Join(directory, "run"), dataDirectory: filepath.Join(directory, "data")}
-	started.arguments = slices.Concat(wrapper, started.formatCommand("daemon", "--site", "a", "--key-file", getKeyPath(), "--data-dir", started.dataDirectory), flags)
+	started.arguments = slices.Concat(wrapper, started.formatCommand("daemon", "--site", "a", "--key-file", createKeyFile(t), "--data-dir", started.dataDirectory), flags)
 	if os.Getenv(binaryDirectoryVariable) == "" {
 		// Concurrent tests share the machine's namespaces, and use the same block.
 		started.arguments = append(started.arguments, "--scan", "off")
@@ -63,7 +65,12 @@ func (h *host) startDaemon() {
 	waitUntil(h.t, "the daemon answers", func() bool { return h.getState() != "" })
 }
 
-func getKeyPath() string { return filepath.Join(binaryDirectory, "cluster.key") }
+// createKeyFile returns the path of a new file with the key of all hosts, which has its own founding token.
+func createKeyFile(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "cluster.key")
+	require.NoError(t, clusterkey.Keyring{{1}}.CreateFileWithToken(path))
+	return path
+}
 
 // restartDaemon kills the daemon, if it is running, and starts it again.
 func (h *host) restartDaemon() {

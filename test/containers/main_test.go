@@ -26,7 +26,7 @@ const (
 	systemPath              = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 )
 
-// binaryDirectory holds the executables and a cluster key.
+// binaryDirectory holds the executables.
 var binaryDirectory = os.Getenv(binaryDirectoryVariable)
 
 func TestMain(m *testing.M) {
@@ -52,7 +52,7 @@ func createBinaryDirectory() (err error) {
 			return fmt.Errorf("build %s: %w: %s", name, err, output)
 		}
 	}
-	return exec.Command(filepath.Join(binaryDirectory, "ringlet"), "keygen", getKeyPath()).Run()
+	return nil
 }
 
 // runIsolated runs body in a copy of the test process that has its own

@@ -61,11 +61,8 @@ func startHostOnSmallDisks(t *testing.T) *host {
 		mkfs.ext4 -q -m 0 /run/disks/image
 		mount -o loop /run/disks/image /run/disks/data
 		mount -t tmpfs -o size=16M tmpfs /run/disks/run`)
-	// Each caller has the same data directory path, so a shared key would bring another's founding record.
-	const keyPath = "/run/disks/cluster.key"
-	runCommand(t, "cp", getKeyPath(), keyPath)
 	started := &host{t: t, runtimeDirectory: "/run/disks/run/ringlet", dataDirectory: "/run/disks/data/ringlet"}
-	started.arguments = started.formatCommand("daemon", "--site", "a", "--key-file", keyPath, "--data-dir", started.dataDirectory,
+	started.arguments = started.formatCommand("daemon", "--site", "a", "--key-file", createKeyFile(t), "--data-dir", started.dataDirectory,
 		"--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
 	started.process = startProcess(t, started.arguments...)
 	waitUntil(t, "the daemon answers", func() bool { return started.getState() != "" })

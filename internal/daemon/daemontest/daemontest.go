@@ -41,7 +41,7 @@ type Host struct {
 }
 
 // NewHost returns a stopped host. The part of name before "-" is its site. All
-// hosts have the same key.
+// hosts have the same key, and each has a founding token.
 func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	t.Helper()
 	// The path of t.TempDir includes the test's name, and can be too long for a socket.
@@ -60,7 +60,7 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	host.Client = client.New(host.Config.Storage.RuntimeDirectory)
 	host.Config.Block, err = block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	require.NoError(t, err)
-	require.NoError(t, clusterkey.Keyring{{1}}.CreateFile(host.Config.KeyFile))
+	require.NoError(t, clusterkey.Keyring{{1}}.CreateFileWithToken(host.Config.KeyFile))
 	for _, seed := range seeds {
 		host.Config.Seeds = append(host.Config.Seeds, seed.Daemon.Endpoint())
 	}

@@ -52,16 +52,21 @@ type Keyring []Key
 // ReadFile parses a key file. It ignores blank lines, comments that start with
 // "#", letter case, surrounding white space, a byte order mark and repeated keys.
 func ReadFile(path string) (Keyring, error) {
-	file, err := os.Open(path)
+	content, err := readContent(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w; copy the cluster's key file here, or create the first with `ringlet keygen FILE`", err)
 	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return nil, fmt.Errorf("read key file: %w", err)
-	}
 	return ParseFile(content, path)
+}
+
+// readContent stops one byte after maxFileBytes.
+func readContent(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxFileBytes+1))
 }
 
 // ParseFile is ReadFile for the content of a file. Errors name path.
@@ -88,8 +93,10 @@ func ParseFile(content []byte, path string) (Keyring, error) {
 
 // CreateFile writes a key file that only its owner can read. It refuses to
 // replace an existing file.
-func (keys Keyring) CreateFile(path string) error {
-	err := keys.writeFile(path, func(file *renameio.PendingFile) error {
+func (keys Keyring) CreateFile(path string) error { return keys.createFile(path, "") }
+
+func (keys Keyring) createFile(path, comment string) error {
+	err := keys.writeFile(path, comment, func(file *renameio.PendingFile) error {
 		if err := file.Sync(); err != nil {
 			return err
 		}
@@ -111,7 +118,7 @@ func (keys Keyring) ReplaceFile(path string) error {
 	if err := unix.Stat(path, &previous); err != nil {
 		return fmt.Errorf("write key file %s: %w", path, err)
 	}
-	return keys.writeFile(path, func(file *renameio.PendingFile) error {
+	return keys.writeFile(path, "", func(file *renameio.PendingFile) error {
 		// Only root may give a file away, and it may be editing the file of another user's daemon.
 		if os.Geteuid() == 0 {
 			if err := errors.Join(file.Chown(int(previous.Uid), int(previous.Gid)), file.Chmod(os.FileMode(previous.Mode)&0o640)); err != nil {
@@ -122,26 +129,21 @@ func (keys Keyring) ReplaceFile(path string) error {
 	})
 }
 
-func (keys Keyring) writeFile(path string, publish func(*renameio.PendingFile) error) error {
+func (keys Keyring) writeFile(path, comment string, publish func(*renameio.PendingFile) error) error {
 	if err := keys.validateCount(path); err != nil {
 		return err
 	}
-	content := []byte(fileHeader)
+	content := []byte(fileHeader + comment)
 	for _, key := range keys {
 		content = append(hex.AppendEncode(content, key[:]), '\n')
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return fmt.Errorf("write key file %s: %w", path, err)
-	}
-	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 	if err != nil {
 		return fmt.Errorf("write key file %s: %w", path, err)
 	}
 	defer func() { _ = file.Cleanup() }() // A leftover temporary file is harmless.
 	if _, err = file.Write(content); err == nil {
-		err = errors.Join(publish(file), directory.Sync())
+		err = errors.Join(publish(file), syncParentDirectory(path))
 	}
 	if err != nil {
 		return fmt.Errorf("write key file %s: %w", path, err)

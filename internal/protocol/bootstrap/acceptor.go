@@ -28,6 +28,7 @@ func (f *Founder) handleInitPoll(from hostid.Node, message *initPoll) error {
 		f.vote.Prepare(message.Ballot)
 		f.saveInitVote()
 		reply.Overlaps = f.config.FindOverlaps()
+		reply.HasToken = f.hasToken()
 		if isAcceptor {
 			reply.Vote = &f.vote
 		}
@@ -69,5 +70,6 @@ func (f *Founder) completeBootstrap() {
 		f.countEvent("init_value_discarded")
 	}
 	f.vote = paxos.Acceptor{}
+	f.deleteUsedToken()
 	f.finishInit(nil)
 }

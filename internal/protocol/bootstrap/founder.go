@@ -43,6 +43,7 @@ type Founder struct {
 	network     messaging.Network
 	replica     *replica.Replica
 	self        messaging.Peer
+	token       Token
 
 	vote          paxos.Acceptor
 	highestBallot paxos.Ballot

@@ -33,6 +33,8 @@ const (
 type InitOptions struct {
 	// NeedsImport restricts the new cluster to claims until the import is finished.
 	NeedsImport bool
+	// NeedsToken refuses the founding unless a founder has a Token.
+	NeedsToken bool
 	// Tolerated is the highest kind of overlap that a founder may report.
 	Tolerated overlap.Kind
 }
@@ -57,6 +59,8 @@ type initRun struct {
 	acceptors    map[hostid.Node]string
 	attemptCount int
 	isDecided    bool
+	// lacksToken means that the run needs a token, and that no founder has reported one.
+	lacksToken bool
 
 	// proposer is nil between attempts, and value until the attempt has proposed.
 	proposer *paxos.Proposer
@@ -84,6 +88,7 @@ func (f *Founder) Init(options InitOptions, done func(InitResult, error)) {
 		f.finishInit(nil)
 		return
 	}
+	run.lacksToken = options.NeedsToken && !f.hasToken()
 	f.network.ProbeSeeds(func(seeds []messaging.SeedResult) {
 		if f.run == run {
 			f.handleSeedResults(run, seeds)
@@ -177,6 +182,7 @@ func (f *Founder) handleInitAnswer(from hostid.Node, message *initAnswer) error 
 			break
 		}
 		run.founders[from] = message.Peer
+		run.lacksToken = run.lacksToken && !message.HasToken
 		if run.proposer.IsPrepared() {
 			f.task.Reschedule(min(founderTimeout+founderTimeoutPerHost*time.Duration(len(run.founders)), initReplyTimeout))
 		}
@@ -201,6 +207,10 @@ func (f *Founder) handleInitTimeout() {
 }
 
 func (f *Founder) proposeFirstState(run *initRun) {
+	if run.lacksToken {
+		f.finishInit(newMissingTokenError())
+		return
+	}
 	run.value = run.proposer.SelectValue(func() []byte {
 		var peers []messaging.Peer
 		for _, node := range slices.Sorted(maps.Keys(run.founders)) {
@@ -226,6 +236,7 @@ func (f *Founder) handleInitAcceptance(from hostid.Node, message *acceptance) er
 		err := f.storeFirstState(run.value)
 		if err == nil {
 			f.config.HandleFounded()
+			f.deleteUsedToken()
 		}
 		f.finishInit(err)
 	}

@@ -28,6 +28,7 @@ type initAnswer struct {
 	Refusal string `cbor:"5,keyasint,omitempty"`
 	// Overlaps lists the host's other uses of the block.
 	Overlaps overlap.Findings `cbor:"6,keyasint,omitempty"`
+	HasToken bool             `cbor:"7,keyasint,omitempty"`
 }
 
 func (a *initAnswer) checkFields(from hostid.Node) error {

@@ -12,8 +12,6 @@ type InitRequest struct {
 	api.InitRequest
 	// LacksSeeds means that other machines can reach the daemon, and that it has neither seeds nor a cluster ID.
 	LacksSeeds bool
-	// EarlierCluster, if not empty, says why the host may have lost its state of a cluster on the block.
-	EarlierCluster string
 }
 
 // InitCluster founds a cluster, unless the host has one. It refuses if any seed does not answer.
@@ -26,14 +24,10 @@ func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult
 			"beside any other on %s; set `join` and restart the daemon", r.node.Replica.Block().Prefix))
 		return
 	}
-	if request.EarlierCluster != "" && r.node.Replica.Genesis() == nil {
-		r.awaitEarlierCluster(request, done)
-		return
-	}
 	if request.AllowsRouted {
 		r.node.AllowSurroundingNetworks()
 	}
-	options := bootstrap.InitOptions{NeedsImport: request.NeedsImport}
+	options := bootstrap.InitOptions{NeedsImport: request.NeedsImport, NeedsToken: !request.WithoutToken}
 	if request.NeedsImport {
 		// The allocator that the import replaces has bridges and routes in the block.
 		options.Tolerated = overlap.InterfaceNetwork
@@ -41,15 +35,4 @@ func (r *Runner) InitCluster(request InitRequest, done func(bootstrap.InitResult
 		options.Tolerated = overlap.Route
 	}
 	r.node.Founder.Init(options, func(result bootstrap.InitResult, err error) { done(result, r.convertOverlapError(err)) })
-}
-
-// awaitEarlierCluster gives the members as long to find the host as a founding does, and founds nothing.
-func (r *Runner) awaitEarlierCluster(request InitRequest, done func(bootstrap.InitResult, error)) {
-	r.environment.AfterFunc(bootstrap.DefaultListenDuration, func() {
-		if r.node.Replica.Genesis() != nil {
-			r.InitCluster(request, done)
-		} else {
-			done(bootstrap.InitResult{}, r.refuseCommand(advice.CauseEarlierCluster, "nothing was founded, because %s", request.EarlierCluster))
-		}
-	})
 }

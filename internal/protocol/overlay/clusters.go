@@ -65,20 +65,18 @@ func (g *clusterGuard) isDisjoint(covering netip.Prefix) bool {
 	return covering.IsValid() && !covering.Overlaps(g.state.Block().Prefix)
 }
 
-// waitingDialerLabel is the label of a host without a cluster.
-const waitingDialerLabel = "waiting"
-
 // FormatDialerLabel returns what a peer learns from a dial of this host even if their keys differ.
+// It is empty without a cluster.
 func (g *clusterGuard) FormatDialerLabel() string {
 	if covering := g.computeCoveringPrefix(); covering.IsValid() {
 		return strings.Replace(covering.String(), "/", "-", 1)
 	}
-	return waitingDialerLabel
+	return ""
 }
 
-// RecordUnknownKey runs when a dialer has failed to authenticate. An older daemon has no label.
+// RecordUnknownKey runs when a dialer has failed to authenticate. Only a member's label is a prefix.
 func (g *clusterGuard) RecordUnknownKey(address, dialerLabel string) {
-	if dialerLabel == waitingDialerLabel || g.hasDisjointBlocks(dialerLabel) {
+	if !parseDialerLabel(dialerLabel).Overlaps(g.state.Block().Prefix) {
 		return
 	}
 	g.refuseFounding(fmt.Errorf("a cluster may exist on this block: a host at %s has contacted host %q with a different cluster key; "+
@@ -86,8 +84,13 @@ func (g *clusterGuard) RecordUnknownKey(address, dialerLabel string) {
 }
 
 func (g *clusterGuard) hasDisjointBlocks(dialerLabel string) bool {
+	return g.isDisjoint(parseDialerLabel(dialerLabel))
+}
+
+// parseDialerLabel returns the zero prefix for a waiting host, and for a TLS client that is no daemon.
+func parseDialerLabel(dialerLabel string) netip.Prefix {
 	covering, _ := netip.ParsePrefix(strings.Replace(dialerLabel, "-", "/", 1))
-	return g.isDisjoint(covering)
+	return covering
 }
 
 func (g *clusterGuard) refuseFounding(reason error) {

@@ -119,7 +119,7 @@ func (a *agent) copyResolvConf(config []byte) ([]byte, error) {
 
 func (a *agent) foundTemporaryCluster(ctx context.Context, daemon *process) error {
 	for {
-		err := runToCompletion(a.newRingletCommand(ctx, "init", "--standalone"))
+		err := runToCompletion(a.newRingletCommand(ctx, "init", "--standalone", "--without-token"))
 		if err == nil || !sleepFor(ctx, tickInterval) {
 			return err
 		}

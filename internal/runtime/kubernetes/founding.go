@@ -89,7 +89,7 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 func (a *agent) foundCluster(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true})
+	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true, WithoutToken: true})
 	if err != nil && api.ConvertError(err).Cause == advice.CauseRouteOverlap {
 		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted if that route is meant for the pods", err)
 	}

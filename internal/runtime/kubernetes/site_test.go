@@ -97,7 +97,7 @@ func TestNodeJoinsTheSiteOfALabelThatItCannotRead(t *testing.T) {
 	waiting := node.startPod(podSpec{})
 	require.Equal(t, "a", node.readFirstSite(waiting))
 	node.fake.relabelNode("b", true)
-	_, err := client.Post[api.InitResult](t.Context(), waiting.client, api.InitPath, api.InitRequest{IsStandalone: true})
+	_, err := client.Post[api.InitResult](t.Context(), waiting.client, api.InitPath, api.InitRequest{IsStandalone: true, WithoutToken: true})
 	require.NoError(t, err)
 	var violation error
 	if site := node.readFirstSite(waiting); site != "b" {

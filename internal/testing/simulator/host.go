@@ -45,6 +45,8 @@ type Host struct {
 	Kernel   Kernel
 	// HasImported means that `ringlet import` has succeeded.
 	HasImported bool
+	// LacksToken means that the host has no founding token. A new host has one.
+	LacksToken bool
 	// Refusals lists the dialers that a script says have failed to authenticate.
 	Refusals []audit.Refusal
 	// Counters accumulates over all processes.
@@ -145,6 +147,7 @@ func (h *Host) Start() {
 		Counters: h.Counters,
 	}
 	h.Node = node.New(h.completeConfig(), environment, h.transport)
+	h.Node.Founder.SetToken(foundingToken{h})
 	h.Commands = command.NewRunner(environment, h.Node, command.Driver{ReadInterfaces: h.readInterfaces, GetState: h.getDriverState, RunInBackground: h.runInBackground})
 	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})
 	h.transport.Handler = h.Node.Overlay

@@ -48,10 +48,11 @@ func (h *Host) FinishImport() *Call[api.Empty] {
 	})
 }
 
-// Init runs `ringlet init`.
+// Init runs `ringlet init --without-token`, which leaves only the other guards against a second cluster.
 func (h *Host) Init() *Call[bootstrap.InitResult] {
 	return startCall(h, "init", func(call *Call[bootstrap.InitResult]) {
-		h.Commands.InitCluster(command.InitRequest{InitRequest: api.InitRequest{NeedsImport: h.cluster.Options.IsMigrated}}, call.sendDurableReply)
+		request := api.InitRequest{NeedsImport: h.cluster.Options.IsMigrated, WithoutToken: true}
+		h.Commands.InitCluster(command.InitRequest{InitRequest: request}, call.sendDurableReply)
 	})
 }
 

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/testing/testbed/fence"
 	"ringlet/internal/testing/testbed/network"
 	"ringlet/internal/testing/testbed/topology"
@@ -66,16 +66,19 @@ func (c *Cluster) lockWorkDirectory() error {
 	return nil
 }
 
-func (c *Cluster) createKey() error {
+// createKey writes the run's key file with a founding token. A configured key is copied, so that it serves many runs.
+func (c *Cluster) createKey() (err error) {
+	keys := clusterkey.Keyring{clusterkey.GenerateKey()}
 	if c.config.KeyFile != "" {
-		return nil
+		if keys, err = clusterkey.ReadFile(c.config.KeyFile); err != nil {
+			return err
+		}
 	}
-	c.config.KeyFile = filepath.Join(c.config.WorkDirectory, "cluster.key")
+	c.config.KeyFile = filepath.Join(c.config.WorkDirectory, "run.key")
 	if _, err := os.Stat(c.config.KeyFile); err == nil {
 		return fmt.Errorf("work directory %s holds an earlier run: remove it or choose another", c.config.WorkDirectory)
 	}
-	_, err := c.RunRinglet(context.Background(), "keygen", c.config.KeyFile)
-	return err
+	return keys.CreateFileWithToken(c.config.KeyFile)
 }
 
 func (c *Cluster) createNetwork() (err error) {

@@ -1,0 +1,19 @@
+package daemon
+
+import "ringlet/internal/platform/clusterkey"
+
+// foundingToken implements bootstrap.Token with the files of package clusterkey.
+type foundingToken struct{ *instance }
+
+func (t foundingToken) IsPresent() bool { return len(clusterkey.FindTokens(t.config.KeyFile)) > 0 }
+
+// Delete first syncs the genesis, so that a crash leaves the host its cluster or its token.
+func (t foundingToken) Delete() {
+	err := t.store.SyncPromise(t.environment.Log.Barrier())
+	if err == nil {
+		err = clusterkey.DeleteTokens(t.config.KeyFile)
+	}
+	if err != nil {
+		t.logger.Error("the founding token remains and permits a second cluster; delete it", "error", err)
+	}
+}

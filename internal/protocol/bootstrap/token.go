@@ -1,0 +1,33 @@
+package bootstrap
+
+import (
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
+)
+
+// Token is a host's copy of the one-time permission to found a cluster. A reinstalled host has the key and
+// the settings of a first installation, but no token. The methods run on the event loop.
+type Token interface {
+	IsPresent() bool
+	// Delete removes the token once the log is durable up to its barrier.
+	Delete()
+}
+
+// SetToken gives the host a token. It must precede Start.
+func (f *Founder) SetToken(token Token) { f.token = token }
+
+func (f *Founder) hasToken() bool { return f.token != nil && f.token.IsPresent() }
+
+// deleteUsedToken runs on every host that has a cluster, whichever host has founded it.
+func (f *Founder) deleteUsedToken() {
+	if f.replica.Genesis() != nil && f.hasToken() {
+		f.environment.Log.RaiseBarrier()
+		f.token.Delete()
+	}
+}
+
+func newMissingTokenError() error {
+	return api.NewRefusal(api.OperationFailed, advice.CauseNoFoundingToken,
+		"nothing was founded, because no waiting host has the founding token KEY_FILE.token, "+
+			"which keygen writes and the first founding deletes; so a cluster may exist")
+}

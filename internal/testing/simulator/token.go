@@ -1,0 +1,7 @@
+package simulator
+
+// foundingToken implements bootstrap.Token. Like a file beside the key, it outlasts the data directory.
+type foundingToken struct{ host *Host }
+
+func (t foundingToken) IsPresent() bool { return !t.host.LacksToken }
+func (t foundingToken) Delete()         { t.host.LacksToken = true }
