@@ -22,6 +22,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/isolation"
 	"ringlet/internal/runtime/routes"
 )
 
@@ -150,6 +151,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
 		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
+		Interfaces: isolation.NewInterfaces(i.loop.Post),
 		HandleStale: func(reason string) {
 			// A confirmed state can become stale only through another process with its identity.
 			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -15,12 +16,13 @@ const maxClaimBackInterval = ownership.RemoteHolderLifetime / 3
 // that the host has lost, after false evidence or a conflict.
 type claimBack struct {
 	host     *transfer.Host
+	resolver *duplicates.Resolver
 	task     *env.Task
 	interval time.Duration
 }
 
-func newClaimBack(host *transfer.Host) *claimBack {
-	b := &claimBack{host: host}
+func newClaimBack(host *transfer.Host, resolver *duplicates.Resolver) *claimBack {
+	b := &claimBack{host: host, resolver: resolver}
 	b.task = env.NewTask(host, b.sendClaims)
 	return b
 }
@@ -46,6 +48,7 @@ func (b *claimBack) sendClaims() {
 		return
 	}
 	b.host.Counters.Increment("claims.claim_backs_attempted")
+	b.resolver.RecordClaim(unowned)
 	batches := claimBatches{}
 	for _, allocation := range unowned {
 		node := b.host.State.Ring().Lookup(allocation.Offset).Owner.Node

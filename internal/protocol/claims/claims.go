@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -76,10 +77,10 @@ type Timeouts interface {
 type claimBatches map[hostid.Node][]claimedAddress
 
 // New registers the handlers of both sides of a claim.
-func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts) *Claims {
-	c := &Claims{host: host, sender: sender, timeouts: timeouts, claimBack: newClaimBack(host)}
+func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts, resolver *duplicates.Resolver) *Claims {
+	c := &Claims{host: host, sender: sender, timeouts: timeouts, claimBack: newClaimBack(host, resolver)}
 	c.task = env.NewTask(host, c.processClaims)
-	local := &owner{host: host, sender: sender}
+	local := &owner{host: host, sender: sender, resolver: resolver}
 	messaging.Register(host.Network, messaging.KindClaimRequest, local.handleClaimRequest)
 	messaging.Register(host.Network, messaging.KindClaimReply, c.handleClaimReply)
 	return c
@@ -223,6 +224,9 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	}
 	c.timeouts.RecordContact()
 	hostName := findHostName(c.host, from)
+	if reply.Proof != nil {
+		c.claimBack.resolver.HandleProof(from, hostName, reply.RequestSentAt, *reply.Proof)
+	}
 	holders := make(map[block.Offset]string, len(reply.Held))
 	for _, held := range reply.Held {
 		holders[held.Offset] = held.ContainerID

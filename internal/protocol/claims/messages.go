@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/ownership"
 )
 
@@ -61,6 +62,8 @@ type claimReply struct {
 	RequestSentAt time.Duration `cbor:"9,keyasint,omitempty"`
 	// Retained holds the free addresses that wait for the removal of published ports. It only explains a timeout.
 	Retained []block.Offset `cbor:"10,keyasint,omitempty"`
+	// Proof is the only content of a further reply to a claim whose sender holds the address too.
+	Proof *duplicates.Proof `cbor:"11,keyasint,omitempty"`
 }
 
 type addressHolder struct {

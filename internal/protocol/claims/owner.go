@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -15,6 +16,7 @@ import (
 type owner struct {
 	host     *transfer.Host
 	sender   *transfer.Sender
+	resolver *duplicates.Resolver
 	refusals refusalTable
 }
 
@@ -76,6 +78,9 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			o.refusals.addRefusal(request.getKey(index), refusal{holder, request.SentAt})
 			if address.ContainerID != "" {
 				o.host.Owner.RecordRemoteHolder(address.Offset, findHostName(o.host, from), address.ContainerID)
+				o.resolver.ProveHolder(address.Offset, func(proof duplicates.Proof) {
+					o.host.Network.Send(from, messaging.KindClaimReply, claimReply{RequestSentAt: request.SentAt, Proof: &proof})
+				})
 			}
 		} else if register.Owner != o.host.Member.Self() {
 			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})

@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/changecount"
 	"ringlet/internal/protocol/claims"
+	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/endpoints"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/joiners"
@@ -53,6 +54,8 @@ type Config struct {
 	ReuseDelay time.Duration
 	// Scanner reads the host's network namespaces. It may be nil.
 	Scanner gate.Scanner
+	// Interfaces disconnects the loser of a duplicate address. It may be nil.
+	Interfaces duplicates.Interfaces
 	// ReadNetwork may be nil.
 	ReadNetwork overlap.Reader
 	Boot        allocator.Boot
@@ -161,7 +164,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
-	n.Claims = claims.New(host, sender, n.Refill.Timeouts)
+	n.Claims = claims.New(host, sender, n.Refill.Timeouts, duplicates.NewResolver(host, n.Gate, config.Interfaces))
 	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
 	n.Joiners = joiners.New(environment, n.Network, n.Replica, config.SyncLog)
 	return n

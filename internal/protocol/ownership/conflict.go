@@ -42,6 +42,13 @@ type remoteHolder struct {
 	expiresAt             time.Duration
 }
 
+// disconnection is a local container whose interface this host has set down, because it was a duplicate.
+type disconnection struct {
+	allocation allocator.Allocation
+	// otherHolder describes the container on otherHostName that has kept the address.
+	otherHostName, otherHolder string
+}
+
 // recordConflicts quarantines the equal-version conflicts that name this host.
 func (o *Ownership) recordConflicts(conflicts []ring.Conflict) {
 	for _, conflict := range conflicts {
@@ -143,9 +150,44 @@ func (o *Ownership) RecordRemoteHolder(offset block.Offset, hostName, containerI
 	o.remoteHolders[offset] = remoteHolder{hostName, containerID, o.environment.Now() + RemoteHolderLifetime}
 }
 
+// RecordDisconnection raises an alarm until allocation is released: its container has lost its
+// interface, because otherHolder on the host otherHostName has the same address.
+func (o *Ownership) RecordDisconnection(allocation allocator.Allocation, otherHostName, otherHolder string) {
+	if o.disconnections[allocation.Offset].allocation.FirstRevision != allocation.FirstRevision {
+		o.environment.Counters.Increment("ownership.duplicates_disconnected")
+		o.environment.Logger.Error("disconnected a container whose address another host's container has too",
+			"address", o.state.Plan().ToAddress(allocation.Offset), "container", allocation.ID, "name", allocation.Name,
+			"other_host", otherHostName, "other_container", otherHolder)
+	}
+	if o.disconnections == nil {
+		o.disconnections = map[block.Offset]disconnection{}
+	}
+	o.disconnections[allocation.Offset] = disconnection{allocation, otherHostName, otherHolder}
+}
+
 // ListConflicts returns the current alarms.
 func (o *Ownership) ListConflicts() []Conflict {
-	conflicts := o.listQuarantineConflicts()
+	var conflicts []Conflict
+	for _, offset := range slices.Sorted(maps.Keys(o.disconnections)) {
+		current := o.disconnections[offset]
+		allocation, isHeld := o.local.LookupOffset(offset)
+		if !isHeld || allocation.FirstRevision != current.allocation.FirstRevision {
+			delete(o.disconnections, offset)
+			continue
+		}
+		conflicts = append(conflicts, o.buildAllocationConflict(allocation, fmt.Sprintf(
+			"container %s on host %q had too, so this host has set its own container's interface down; delete that container",
+			current.otherHolder, current.otherHostName)))
+	}
+	others := slices.DeleteFunc(o.listHolderConflicts(), func(conflict Conflict) bool {
+		_, isDisconnected := o.disconnections[conflict.Span.First]
+		return isDisconnected
+	})
+	return slices.Concat(o.listQuarantineConflicts(), conflicts, others)
+}
+
+// listHolderConflicts returns the allocations whose address another host holds or owns.
+func (o *Ownership) listHolderConflicts() (conflicts []Conflict) {
 	for _, offset := range slices.Sorted(maps.Keys(o.remoteHolders)) {
 		holder := o.remoteHolders[offset]
 		allocation, isHeld := o.local.LookupOffset(offset)

@@ -49,11 +49,12 @@ type Ownership struct {
 	// self is the identity under which adopted is held.
 	self hostid.ID
 	// adopted mirrors the allocator's set, so that gossip never takes its mutex.
-	adopted       *block.Set
-	quarantines   []quarantine
-	remoteHolders map[block.Offset]remoteHolder
-	observers     []func()
-	rewriteTask   *env.Task
+	adopted        *block.Set
+	quarantines    []quarantine
+	disconnections map[block.Offset]disconnection
+	remoteHolders  map[block.Offset]remoteHolder
+	observers      []func()
+	rewriteTask    *env.Task
 
 	handleTransfer func()
 }

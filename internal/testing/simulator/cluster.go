@@ -73,6 +73,8 @@ type Cluster struct {
 	Network *network.Network
 	// Hosts lists every host that was ever added, in order.
 	Hosts []*Host
+	// duplicateOf maps a container to the connected one that had its address when an owner inspected it.
+	duplicateOf map[containerKey]containerKey
 	// Seeds is the --join list of the hosts that start from now on.
 	Seeds []string
 	// ReportedMachineIDs holds the machine IDs that the fence hook reports as destroyed, whichever host has them.

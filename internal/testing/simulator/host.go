@@ -176,7 +176,7 @@ func (h *Host) Start() {
 
 func (h *Host) completeConfig() node.Config {
 	config := h.Config
-	config.Scanner = h.scanKernel
+	config.Scanner, config.Interfaces = h.scanKernel, interfaces{h}
 	config.ReadNetwork = func(func(netip.Prefix) bool) overlap.Network { return h.Kernel.Network }
 	if config.Seeds == nil {
 		config.Seeds = h.cluster.Seeds

@@ -18,6 +18,8 @@ type Kernel struct {
 	Configured block.Set
 	// Hidden holds the addresses of sandboxes, which a scan detects only in a recorded namespace.
 	Hidden block.Set
+	// Disconnected holds the IDs of the containers whose interface is down.
+	Disconnected map[string]bool
 	// Sandboxes holds the namespaces that each scan reports as connected without an address.
 	Sandboxes []allocator.Namespace
 	// ScanDuration is the time from reading Configured to reporting it.
