@@ -170,7 +170,7 @@ func (f *daemonFlags) newLogger(output io.Writer) (*slog.Logger, error) {
 	if level.UnmarshalText([]byte(f.logLevel)) != nil {
 		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", f.logLevel)
 	}
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: formatStringer}
 	switch strings.ToLower(f.logFormat) {
 	case "text":
 		return slog.New(slog.NewTextHandler(output, options)), nil

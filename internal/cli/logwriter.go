@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"sync"
 
 	"ringlet/internal/daemon"
@@ -13,6 +14,17 @@ import (
 
 // maxQueuedLogLines limits the lines that wait for a slow log destination.
 const maxQueuedLogLines = 1024
+
+// formatStringer logs a value, such as a host's identity, in the form that the commands print and accept.
+// The JSON handler would encode its fields.
+func formatStringer(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Value.Kind() == slog.KindAny {
+		if value, isStringer := attribute.Value.Any().(fmt.Stringer); isStringer {
+			attribute.Value = slog.StringValue(fmt.Sprint(value))
+		}
+	}
+	return attribute
+}
 
 // serialWriter lets several loggers share output.
 type serialWriter struct {

@@ -55,12 +55,16 @@ func printPeerProblems(text *printer, title string, problems []api.PeerProblem) 
 // printUnreachableHosts prints one line for all hosts of a site without a quorum, since they share their explanation.
 func printUnreachableHosts(text *printer, sites []api.Site, reports []api.HostReport) {
 	siteExplanations := listQuorumErrors(sites)
+	isSiteExplained := map[string]bool{}
+	for _, site := range sites {
+		isSiteExplained[site.Name] = site.QuorumError != ""
+	}
 	var hosts []api.HostReport
 	for _, report := range reports {
 		if report.Missing != "quorum" {
 			hosts = append(hosts, report)
-		} else if !slices.Contains(siteExplanations, report.Explanation) {
-			siteExplanations = append(siteExplanations, report.Explanation)
+		} else if !isSiteExplained[report.Site] {
+			siteExplanations, isSiteExplained[report.Site] = append(siteExplanations, report.Explanation), true
 		}
 	}
 	printSection(text, "Unreachable sites", siteExplanations, func(explanation string) { text.printLinef("  %s", explanation) })

@@ -133,9 +133,10 @@ func convertRequestError(err error) error {
 	switch {
 	case errors.Is(err, allocator.ErrAddressInUse), errors.Is(err, allocator.ErrIDInUse):
 		failure.Code = api.AddressInUse
-	case errors.Is(err, allocator.ErrNoSpace), errors.Is(err, allocator.ErrNotOwned):
+	case errors.Is(err, allocator.ErrNoSpace):
 		failure.Code = api.NoSpace
-	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrDisconnected), errors.Is(err, request.ErrSuperseded):
+	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, allocator.ErrNotOwned),
+		errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrDisconnected), errors.Is(err, request.ErrSuperseded):
 		failure.Code = api.NotReady
 	case errors.Is(err, allocator.ErrReserved):
 		failure.Code = api.InvalidRequest

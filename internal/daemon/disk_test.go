@@ -124,7 +124,8 @@ func TestDiskFailureDuringGrant(t *testing.T) {
 
 	disk.isFailing.Store(true)
 	_, err := recipient.Allocate(t.Context(), "second", address)
-	daemontest.RequireCode(t, api.NoSpace, err)
+	daemontest.RequireCode(t, api.NotReady, err)
+	require.NotContains(t, err.Error(), "reclaim")
 	disk.isFailing.Store(false)
 	waitUntilDiskRecovers(donor)
 	recipient.WaitUntil("a successful claim", func(api.Overview) bool {

@@ -113,7 +113,7 @@ func TestGrantWaitsForTheMarker(t *testing.T) {
 	require.NoError(t, donor.Release(t.Context(), "first"))
 	defer failDirectorySyncs(donor, disk)()
 	_, err := recipient.Allocate(t.Context(), "second", address)
-	daemontest.RequireCode(t, api.NoSpace, err)
+	daemontest.RequireCode(t, api.NotReady, err)
 }
 
 func TestOperationWaitsForTheMarker(t *testing.T) {

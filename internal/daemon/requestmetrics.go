@@ -24,7 +24,7 @@ func newRequestMetrics() *requestMetrics {
 	registry := new(metrics.Registry)
 	m := &requestMetrics{
 		Registry: registry,
-		duration: registry.NewHistogram("allocation_duration_seconds", "Time from parsing an allocation request to its durable result.",
+		duration: registry.NewHistogram("allocation_duration_seconds", "Time from sending an allocation request to its durable result.",
 			0.00025, 0.0005, 0.001, 0.0025, 0.005, lateThreshold.Seconds(), 0.05, 0.25, 1, 2),
 		getFailureCounter:   registry.NewLabeledCounter("allocation_failures_total", "Failed allocation requests, by error code.", "code"),
 		late:                registry.NewCounter("allocations_late_total", "Allocation requests that failed or took over 10 ms."),

@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/api/sendtime"
 )
 
 // The request repeats an allocation, so it needs no sync. A busy machine can still make
@@ -23,7 +22,8 @@ func TestAllocationThatWaitedForAPausedDaemonCountsAsLate(t *testing.T) {
 	sendRequest := func(method, path string) (readReply func() string) {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "unix", api.GetSocketPath(host.RuntimeDirectory))
 		require.NoError(t, err)
-		_, err = fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: ringlet\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", method, path)
+		_, err = fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: ringlet\r\nConnection: close\r\nContent-Length: 0\r\n%s: %s\r\n\r\n",
+			method, path, sendtime.Header, sendtime.FormatNow())
 		require.NoError(t, err)
 		return func() string {
 			defer connection.Close()
@@ -40,18 +40,14 @@ func TestAllocationThatWaitedForAPausedDaemonCountsAsLate(t *testing.T) {
 	}
 	const path = api.AllocationPrefix + "web"
 	sendRequest("PUT", path)()
-	var violation error
-	for attempt := 0; attempt < 50 && violation == nil; attempt++ {
+	for range 50 {
 		previousCount := readLateCount()
 		require.NoError(t, host.Pause())
 		readReply := sendRequest("PUT", path)
 		time.Sleep(200 * time.Millisecond)
 		require.NoError(t, host.Resume())
 		readReply()
-		if readLateCount() == previousCount {
-			violation = errors.New("an allocation that waited 200 ms was not counted as late")
-		}
+		require.NotEqual(t, previousCount, readLateCount(), "an allocation that waited 200 ms was not counted as late")
 	}
 	sendRequest("DELETE", path)()
-	knownbug.ExpectFailure(t, "N157", violation)
 }

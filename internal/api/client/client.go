@@ -16,6 +16,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/sendtime"
 )
 
 const (
@@ -99,6 +100,7 @@ func (c *Client) Do(ctx context.Context, method, path string, body, reply any) e
 	request.Header.SetMethod(method)
 	request.Header.SetRequestURI(path)
 	request.Header.SetHost("ringlet")
+	request.Header.Set(sendtime.Header, sendtime.FormatNow())
 	request.SetConnectionClose()
 	request.SetBodyRaw(encoded)
 	var response fasthttp.Response

@@ -52,7 +52,7 @@ func (s *Server) serveWithBody(request *fasthttp.RequestCtx, path []byte, handle
 	}
 	if err != nil {
 		request.SetConnectionClose()
-		return api.NewError(api.InvalidRequest, "malformed HTTP body: %.200v", err)
+		return convertReadError("body", err)
 	}
 	// Unlike fasthttp's own buffer, a raw body is not retained by an idle connection.
 	request.Request.SetBodyRaw(body)

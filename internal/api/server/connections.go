@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -44,6 +46,8 @@ type connection struct {
 	poller                      *socketPoller
 	// arrival is when the last input arrived, on the table's clock.
 	arrival time.Duration
+	// queueTime is the age of the current request when it was read, if its caller has stated the send time.
+	queueTime time.Duration
 	// hasEarlyInput means that the next Read returns input that preceded the accept.
 	hasEarlyInput bool
 }
@@ -163,7 +167,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	c.finishBufferedDelivery()
 	c.releaseLargeReply()
 	count, err := c.input.Read(buffer)
-	if c.readDeadline.extendAfterTimeout(err) {
+	for count == 0 && c.readDeadline.extendAfterTimeout(err, c.poller, unix.POLLIN) {
 		count, err = c.input.Read(buffer)
 	}
 	if count > 0 && !c.hasEarlyInput {
@@ -177,7 +181,7 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	count := c.deliverReply(buffer)
 	for count < len(buffer) {
 		writtenCount, err := c.Conn.Write(buffer[count:])
-		if count += writtenCount; err != nil && !c.writeDeadline.extendAfterTimeout(err) {
+		if count += writtenCount; err != nil && !c.writeDeadline.extendAfterTimeout(err, c.poller, unix.POLLOUT) {
 			return count, err
 		}
 	}

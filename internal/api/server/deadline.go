@@ -23,10 +23,16 @@ func (d *lazyDeadline) setDeadline(deadline time.Time) error {
 	return d.setOnSocket(deadline)
 }
 
-// extendAfterTimeout reports whether err is the timeout of an earlier deadline than
-// the requested one. If so, the operation must be repeated.
-func (d *lazyDeadline) extendAfterTimeout(err error) bool {
-	if !errors.Is(err, os.ErrDeadlineExceeded) || d.applied.Equal(d.requested) {
+// extendAfterTimeout reports whether the operation that failed with err must be repeated: an earlier
+// deadline than the requested one has expired, or the socket has readyEvent. A deadline limits the wait
+// for the caller, so it does not count the time for which the process was paused or starved.
+func (d *lazyDeadline) extendAfterTimeout(err error, poller *socketPoller, readyEvent int16) bool {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	if poller.pollEvents()&readyEvent != 0 {
+		d.requested = time.Now().Add(transferTimeout)
+	} else if d.applied.Equal(d.requested) {
 		return false
 	}
 	d.applied = d.requested

@@ -19,5 +19,5 @@ func TestRequestAtTheStartOfAPauseIsRefusedWithinTwoSeconds(t *testing.T) {
 	if latency := clock.estimateArrival() + refusalLatency - sentAt; latency > 2*time.Second {
 		violation = fmt.Errorf("the refusal is due %s after the request was sent", latency)
 	}
-	knownbug.ExpectFailure(t, "N181", violation)
+	knownbug.ExpectFailure(t, "N181", violation, "the refusal is due")
 }

@@ -26,7 +26,7 @@ func newSocketPoller(socket any) *socketPoller {
 		p.socket, _ = withDescriptor.SyscallConn() // It fails only for a nil socket.
 	}
 	p.callPoll = func(descriptor uintptr) {
-		p.request = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+		p.request = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLOUT}
 		// It does not block, and can be interrupted only if there is no event.
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&p.request)), 1, uintptr(unsafe.Pointer(&p.timeout)), 0, 0, 0)
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/sendtime"
 )
 
 const (
@@ -135,6 +136,7 @@ func (s *Server) runHandler(request *fasthttp.RequestCtx, path []byte, handler H
 	}
 	defer func() { current.endRequest(detachLargeBody(&request.Response)) }()
 	if !request.IsGet() {
+		current.queueTime = sendtime.MeasureAge(request.Request.Header.Peek(sendtime.Header))
 		s.connections.clock.beginRequest()
 		defer s.connections.clock.endRequest()
 	} else if !isAllocationTarget(path) && !slices.Contains(s.longQueryPaths, string(path)) {
@@ -162,8 +164,17 @@ func detachLargeBody(response *fasthttp.Response) (byteCount int) {
 	return cap(body)
 }
 
+// convertReadError describes the failure to read part of a request. A timeout says nothing about its validity.
+func convertReadError(part string, err error) *api.Error {
+	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
+		return api.NewError(api.NotReady, "the HTTP %s was not read within %s, and has had no effect; retry on a new connection",
+			part, transferTimeout)
+	}
+	return api.NewError(api.InvalidRequest, "malformed HTTP %s: %.200v", part, err)
+}
+
 func reportMalformedRequest(request *fasthttp.RequestCtx, err error) {
-	failure := api.NewError(api.InvalidRequest, "malformed HTTP request: %.200v", err)
+	failure := convertReadError("request", err)
 	if _, isTooLong := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLong {
 		failure = api.NewError(api.InvalidRequest, "the request line and headers exceed %d bytes; an allocation ID has at most %d bytes",
 			api.MaxHeaderBytes, api.MaxIDBytes)

@@ -14,6 +14,11 @@ type Observer interface {
 	RecordRelease(id string, err error)
 }
 
+// QueuedCaller is a Caller that knows how long its request waited before the daemon read it.
+type QueuedCaller interface {
+	GetQueueTime() time.Duration
+}
+
 // Service is a Path with blocking calls. Its Driver must call each callback before
 // it returns. The local API and the runtime integrations use nothing else to read
 // or change allocations.
@@ -36,6 +41,9 @@ func (s *Service) Plan() *block.Plan { return s.path.node.Allocator.Plan() }
 // Allocate is Path.Allocate.
 func (s *Service) Allocate(request Allocation) (result Result, err error) {
 	arrival := s.Now()
+	if queued, isQueued := request.Caller.(QueuedCaller); isQueued {
+		arrival -= queued.GetQueueTime()
+	}
 	s.path.Allocate(request, func(value Result, failure error) { result, err = value, failure })
 	s.observer.RecordAllocation(s.Now()-arrival, result.HasWaited, err)
 	return result, err

@@ -99,7 +99,10 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 	}
 	sites := make([]api.Site, 0, len(byName))
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		sites = append(sites, *byName[name])
+		site := byName[name]
+		// The estimate extrapolates from the hosts that have reported, which own more than those that have just joined.
+		site.FreeEstimate = min(site.FreeEstimate, site.OwnedCount)
+		sites = append(sites, *site)
 	}
 	return sites
 }

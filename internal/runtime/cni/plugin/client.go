@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fastjson"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/api/sendtime"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -44,7 +45,8 @@ func (c *invocation) notifyDaemon() error {
 // c.retriesConnection is set, it repeats the request while the daemon is unreachable.
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
-	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
+	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\n" + sendtime.Header + ": " + sendtime.FormatNow() +
+		"\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
 	for {
 		startTime := time.Now()
 		timeout := max(min(c.deadline.Sub(startTime), c.replyTimeout), reconnectInterval)

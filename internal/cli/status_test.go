@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/hostid"
+)
+
+// The explanation of the site that decides the address plan is longer than that of its hosts.
+func TestStatusListsAnUnreachableSiteOnce(t *testing.T) {
+	const explanation = `no quorum of site "b"`
+	report := api.HostReport{Missing: "quorum", Explanation: explanation}
+	report.Site = "b"
+	overview := api.Overview{
+		Sites:            []api.Site{{Name: "b", QuorumError: explanation + "; the address plan cannot change"}},
+		UnreachableHosts: []api.HostReport{report, report},
+	}
+	var output strings.Builder
+	require.NoError(t, (&application{output: &output}).printResult(overview, func(text *printer) { printOverview(text, overview) }))
+	require.Equal(t, 1, strings.Count(output.String(), explanation), output.String())
+}
+
+func TestLoggedIdentityIsAnArgumentOfReclaim(t *testing.T) {
+	expected := hostid.ID{Domain: 0xabc, Epoch: 7, Node: 0xdef}
+	var output strings.Builder
+	logger, err := (&daemonFlags{logLevel: "info", logFormat: "json"}).newLogger(&output)
+	require.NoError(t, err)
+	logger.Info("a member changed state", "identity", expected)
+	var line struct{ Identity string }
+	require.NoError(t, json.Unmarshal([]byte(output.String()), &line))
+	parsed, err := hostid.Parse(line.Identity)
+	require.NoError(t, err)
+	require.Equal(t, expected, parsed)
+}
