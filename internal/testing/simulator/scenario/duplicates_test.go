@@ -127,3 +127,19 @@ func TestMovesBesideALaggingRingDisconnectNoContainer(t *testing.T) {
 		}
 	})
 }
+
+// The proof is current when it arrives, but the address returns while the host locates its container.
+func TestAddressThatReturnsDuringTheScanStaysConnected(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		d := s.createDuplicate()
+		deliverReplies := s.holdClaimReplies()
+		d.loser.Start()
+		s.RunFor(promisedTimeout)
+		d.loser.Kernel.ScanDuration = 2 * promisedTimeout
+		s.Positive(deliverReplies())
+		s.NoError(d.owner.Release(d.reissuedID).Wait().Err)
+		s.waitUntil("the address returns", func() bool { return len(d.loser.Node.Allocator.ListUnowned()) == 0 })
+		s.RunFor(5 * promisedTimeout)
+		s.Empty(d.loser.Kernel.Disconnected)
+	})
+}
