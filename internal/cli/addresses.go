@@ -10,7 +10,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/runtime/importer"
+	"ringlet/internal/core/ipaddress"
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {
@@ -21,7 +21,7 @@ func (app *application) newAllocateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			var requested netip.Addr
 			if command.Flags().Changed("address") {
-				if requested, err = importer.ParseAddress(addressText); err != nil {
+				if requested, err = ipaddress.Parse(addressText); err != nil {
 					return err
 				}
 			}
@@ -73,7 +73,7 @@ func (app *application) newLookupCommand() *cobra.Command {
 		Use: "lookup IP", Short: "Find the host and the container of an address, from any host",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := importer.ParseAddress(arguments[0])
+			address, err := ipaddress.Parse(arguments[0])
 			if err != nil {
 				return err
 			}

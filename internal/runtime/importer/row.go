@@ -8,10 +8,9 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-)
 
-// ErrNetworkAddress is the error of ParseAddress for a whole network.
-var ErrNetworkAddress = errors.New("is a network, not one address")
+	"ringlet/internal/core/ipaddress"
+)
 
 // emptyCells are the ways in which tables show a missing value.
 var emptyCells = []string{"", "-", "<none>", "<nil>"}
@@ -24,23 +23,6 @@ type row struct {
 	addresses       []netip.Addr
 	// hasNoAddress means that the line is well formed, and its container has no address.
 	hasNoAddress bool
-}
-
-// ParseAddress ignores a prefix length, which `ip address` and CNI results include,
-// unless text names a whole network.
-func ParseAddress(text string) (netip.Addr, error) {
-	text = strings.TrimSpace(text)
-	if prefix, err := netip.ParsePrefix(text); err == nil {
-		if !prefix.IsSingleIP() && prefix == prefix.Masked() {
-			return netip.Addr{}, fmt.Errorf("%s %w; to keep it from containers, run `ringlet reserve %[1]s`", text, ErrNetworkAddress)
-		}
-		return prefix.Addr().Unmap(), nil
-	}
-	address, err := netip.ParseAddr(text)
-	if err != nil {
-		return address, fmt.Errorf("%.100q is not an IP address such as 10.32.0.9", text)
-	}
-	return address.Unmap(), nil
 }
 
 // parseRow reads line by the header's columns if it fits them. An error completes a
@@ -81,7 +63,7 @@ func (h *header) parseRow(line string) (parsed row, err error) {
 func containsIPv4Field(cell string) bool {
 	isSeparator := func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(",;|", character) }
 	return slices.ContainsFunc(strings.FieldsFunc(cell, isSeparator), func(field string) bool {
-		address, _ := ParseAddress(field)
+		address, _ := ipaddress.Parse(field)
 		return address.Is4()
 	})
 }
@@ -91,7 +73,7 @@ func parseAddressCell(cell string) (parsed row, err error) {
 		return parsed, nil
 	}
 	for text := range strings.SplitSeq(cell, ",") {
-		address, err := ParseAddress(text)
+		address, err := ipaddress.Parse(text)
 		if err != nil {
 			return row{}, fmt.Errorf("has an invalid address: %w", err)
 		}
@@ -106,10 +88,10 @@ func parseFields(fields []string, hasIDColumn bool) (parsed row, err error) {
 	var ids []string
 	hasMACAddress := false
 	for _, field := range fields {
-		switch address, err := ParseAddress(field); {
+		switch address, err := ipaddress.Parse(field); {
 		case err == nil:
 			parsed.addresses = append(parsed.addresses, address)
-		case errors.Is(err, ErrNetworkAddress):
+		case errors.Is(err, ipaddress.ErrNetwork):
 			return row{}, fmt.Errorf("has an invalid address: %w", err)
 		case isMACAddress(field) && len(ids) > 0:
 			hasMACAddress = true

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/ipaddress"
 
 	"github.com/stretchr/testify/require"
 )
@@ -74,7 +75,7 @@ func TestNetworkIsNotTakenForAnAddress(t *testing.T) {
 		require.Contains(t, input.Failures[0].Message, "ringlet reserve 10.40.0.0/24")
 	}
 	for _, text := range []string{"10.40.0.0/32", "10.40.0.0/12"} {
-		address, err := ParseAddress(text)
+		address, err := ipaddress.Parse(text)
 		require.NoError(t, err)
 		require.Equal(t, "10.40.0.0", address.String())
 	}

@@ -159,6 +159,18 @@ func TestStaticAddressSpellings(t *testing.T) {
 	}
 }
 
+func TestPrefixLengthOfARequestedAddressIsIgnored(t *testing.T) {
+	daemon := startMockDaemon(t, http.StatusOK, allocationReply)
+	for fields, expected := range map[string]string{
+		`, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"ringlet/address": "10.33.6.9/24"}}`: "10.33.6.9",
+		`, "runtimeConfig": {"ips": ["10.33.6.0/24"]}`:                                                  "10.33.6.0",
+	} {
+		requireResult(t, daemon.formatConfig(fields, ""), nil)
+		<-daemon.requests
+		require.Contains(t, <-daemon.requests, `{"address":"`+expected+`"}`)
+	}
+}
+
 func TestPodSuppliesItsNameAndAddress(t *testing.T) {
 	daemon := startMockDaemon(t, http.StatusOK, allocationReply)
 	requireResult(t, daemon.formatConfig(`, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"other": "x", "ringlet/address": " 10.32.0.8"}}`, ""),
@@ -177,6 +189,7 @@ func TestInvalidInputNeverReachesTheDaemon(t *testing.T) {
 		message                    string
 	}{
 		{fields: `, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"ringlet/address": "web"}}`, code: 7, message: "annotation ringlet/address"},
+		{fields: `, "runtimeConfig": {"io.kubernetes.cri.pod-annotations": {"ringlet/address": "10.33.6.0/24"}}`, code: 7, message: "10.33.6.0/24 is a network"},
 		{fields: `, "cniVersion": "9.0.0"`, code: 1, message: "9.0.0"},
 		{fields: `, "cniVersion": "0.3.1"`, variables: environment{"CNI_COMMAND": "CHECK"}, code: 1, message: "0.4.0"},
 		{fields: `, "cniVersion": "1.0.0"`, variables: gc, code: 1, message: "1.1.0"},

@@ -1,8 +1,11 @@
 package plugin
 
 import (
+	"errors"
 	"net/netip"
 	"strings"
+
+	"ringlet/internal/core/ipaddress"
 )
 
 const (
@@ -37,37 +40,39 @@ func (c *invocation) findStaticAddresses() (staticAddresses, error) {
 			return staticAddresses{}, err
 		}
 		if len(values) > 0 {
-			return parseStaticAddresses(values, strings.Join(path, "."), codeInvalidConfig)
+			return parseStaticAddresses(values, ipaddress.ParseIgnoringPrefix, strings.Join(path, "."), codeInvalidConfig)
 		}
 	}
 	if len(environmentValues) > 0 {
-		return parseStaticAddresses(environmentValues, "IP in CNI_ARGS", codeInvalidEnvironment)
+		return parseStaticAddresses(environmentValues, ipaddress.ParseIgnoringPrefix, "IP in CNI_ARGS", codeInvalidEnvironment)
 	}
 	annotation, err := getString(c.config, "runtimeConfig", annotationsCapability, addressAnnotation)
 	if err != nil || annotation == "" {
 		return staticAddresses{}, err
 	}
-	return parseStaticAddresses(strings.Split(annotation, ","), "the pod's annotation "+addressAnnotation, codeInvalidConfig)
+	return parseStaticAddresses(strings.Split(annotation, ","), ipaddress.Parse, "the pod's annotation "+addressAnnotation, codeInvalidConfig)
 }
+
+type addressParser func(text string) (netip.Addr, error)
 
 // parseStaticAddresses ignores a prefix length: the result always has the block's.
 // It accepts repetitions of one address, which `podman network reload` sends.
-func parseStaticAddresses(values []string, source string, errorCode int) (addresses staticAddresses, _ error) {
+func parseStaticAddresses(values []string, parse addressParser, source string, errorCode int) (addresses staticAddresses, _ error) {
 	for _, value := range values {
-		text := strings.TrimSpace(value)
-		if !strings.Contains(text, "/") {
-			text += "/32"
+		parsed, err := parse(value)
+		if errors.Is(err, ipaddress.ErrNetwork) {
+			return staticAddresses{}, newError(errorCode, "%s: %v", source, err)
 		}
-		prefix, err := netip.ParsePrefix(text)
 		address := &addresses[0]
-		if prefix.Addr().Is6() {
+		if parsed.Is6() {
 			address = &addresses[1]
 		}
-		isSecondOfFamily := address.IsValid() && *address != prefix.Addr()
-		if err != nil || isSecondOfFamily {
-			return staticAddresses{}, newError(errorCode, "%s is %.200q, expected at most one IPv4 address and one IPv6 address", source, strings.Join(values, ","))
+		isSecondOfFamily := address.IsValid() && *address != parsed
+		if err != nil || isSecondOfFamily || parsed.Zone() != "" {
+			return staticAddresses{}, newError(errorCode,
+				"%s is %.200q, expected at most one IPv4 address and one IPv6 address", source, strings.Join(values, ","))
 		}
-		*address = prefix.Addr()
+		*address = parsed
 	}
 	return addresses, nil
 }
