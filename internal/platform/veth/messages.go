@@ -46,6 +46,7 @@ type link struct {
 	mac                        MAC
 	alias                      string
 	isUp, isVeth, usesARP      bool
+	isBridgePort               bool
 	forwardsIPv4, forwardsIPv6 bool
 	// supportsIPv6 is false if the kernel has no IPv6, or if mtu is below 1280.
 	supportsIPv6, isIPv6Disabled, acceptsRouterAdvertisements bool
@@ -75,6 +76,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 		isUp:         reply.GetUint32(2)&unix.IFF_UP != 0,
 		usesARP:      reply.GetUint32(2)&unix.IFF_NOARP == 0,
 		isVeth:       bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND), []byte("veth\x00")),
+		isBridgePort: bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_SLAVE_KIND), []byte("bridge\x00")),
 		forwardsIPv4: ipv4.GetUint32(forwardingIndex) != 0, forwardsIPv6: ipv6.GetUint32(forwardingIndex) != 0,
 		supportsIPv6: ipv6 != nil, isIPv6Disabled: ipv6.GetUint32(disableIPv6Index) != 0,
 		// accept_ra=1 applies only without forwarding, and 2 always.

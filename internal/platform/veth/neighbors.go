@@ -67,6 +67,9 @@ func repairNeighbors(host rtnetlink.Socket, hostEnd link) error {
 	if err != nil || containerEnd.peerIndex != hostEnd.index {
 		return nil
 	}
+	if containerEnd.isBridgePort {
+		return enableNeighborDiscovery(host, hostEnd, neighbors)
+	}
 	gateways := listPermanentNeighbors(namespace.Socket, containerEnd.index)
 	for _, entry := range neighbors {
 		hasGateway := slices.ContainsFunc(gateways, func(gateway neighbor) bool { return gateway.address == GetGateway(entry.address) })
@@ -79,6 +82,29 @@ func repairNeighbors(host rtnetlink.Socket, hostEnd link) error {
 		}
 		if err != nil && !errors.Is(err, unix.ENODEV) {
 			return fmt.Errorf("follow the MAC address %s of %s in %q: %w", containerEnd.mac, entry.address, recorded.Path, err)
+		}
+	}
+	return nil
+}
+
+// enableNeighborDiscovery serves a virtual machine behind a bridge in the container's namespace, as with KubeVirt's bridge binding.
+// The guest has no neighbor entry for the gateway, and a MAC address that the host does not know.
+// So the host's end gets the gateway's address, and loses its permanent neighbors.
+func enableNeighborDiscovery(host rtnetlink.Socket, hostEnd link, neighbors []neighbor) error {
+	const scopeOffset = 3
+	for _, entry := range neighbors {
+		addition := newAddressRequest(hostEnd.index, GetGateway(entry.address))
+		// With this scope, an IPv4 address is not the source of the host's own connections.
+		addition.Flags, addition.Payload[scopeOffset] = unix.NLM_F_CREATE|unix.NLM_F_REPLACE, unix.RT_SCOPE_HOST
+		deletion := newNeighborRequest(hostEnd.index, entry.address, entry.mac)
+		deletion = newRequest("delete the neighbor", unix.RTM_DELNEIGH, 0, deletion.Payload)
+		// The neighbor goes last, so that the next call completes an interrupted change.
+		err := host.Send(addition)
+		if err == nil {
+			err = host.Send(deletion)
+		}
+		if err != nil && !errors.Is(err, unix.ENODEV) {
+			return fmt.Errorf("enable neighbor discovery for the bridged guest with %s: %w", entry.address, err)
 		}
 	}
 	return nil
