@@ -106,12 +106,14 @@ func TestRepeatedAddInAnotherNamespace(t *testing.T) {
 		first, second := netnstest.Create(t, "/run", "first"), netnstest.Create(t, "/run", "second")
 		call := pluginCall{mainPlugin: "bridge", command: "ADD", containerID: "0b7e5c1a-52c4-8f0e-3d1b-6f2a9c4e7d10", namespacePath: first.Path}
 		address := host.addContainer(call)
+		task := startProcessIn(t, first)
 		host.restartDaemon()
 		call.namespacePath = second.Path
 		require.Contains(t, host.callPlugin(call).Msg, "still on an interface")
 		host.deleteContainer(call)
 		require.Len(t, host.listAllocations(), 1)
 
+		task.stopWithSignal(os.Kill)
 		destroyNamespace(t, first)
 		require.Equal(t, address, host.addContainer(call))
 		host.runRinglet("check")

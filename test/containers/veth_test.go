@@ -309,6 +309,7 @@ func TestVethRepeatedAddKeepsTheAttachment(t *testing.T) {
 		require.Len(t, host.listAllocations(), 1)
 
 		t.Log("a repetition and its DEL name another namespace")
+		startProcessIn(t, first)
 		second, moved := newVethContainer(t, "second")
 		moved.containerID = call.containerID
 		require.Equal(t, 100, host.runPluginCommand("ADD", moved).Code)

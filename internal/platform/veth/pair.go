@@ -198,11 +198,17 @@ func (p *Pair) FindContainerMAC() (_ MAC, exists bool) {
 	return containerEnd.mac, err == nil
 }
 
+// DeleteContainerEnd removes the container's interface in a visible Namespace, whichever plugin made it.
+func (p *Pair) DeleteContainerEnd() error {
+	_, err := deleteLink(p.Namespace.Socket, p.ContainerName)
+	return err
+}
+
 // DeleteForeignInterface removes the container's interface in a visible Namespace, if it is an end of a veth pair of another plugin.
-func (p *Pair) DeleteForeignInterface() (err error) {
+func (p *Pair) DeleteForeignInterface() error {
 	containerEnd, _ := getLink(p.Namespace.Socket, 0, p.ContainerName)
 	if hostEnd, _ := getLink(p.host, containerEnd.peerIndex, ""); containerEnd.isVeth && decodeAlias(hostEnd.alias).Inode == 0 {
-		_, err = deleteLink(p.Namespace.Socket, p.ContainerName)
+		return p.DeleteContainerEnd()
 	}
-	return err
+	return nil
 }

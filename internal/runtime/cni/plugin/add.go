@@ -112,6 +112,9 @@ func (c *invocation) allocateAddresses(request *addRequest, overlap overlappedWo
 	}
 	c.overlap = overlap
 	allocation, err := c.requestAllocation(request)
+	if getErrorCode(err) == codeAddressInUse && c.detachLeakedNamespace(request) {
+		allocation, err = c.requestAllocation(request)
+	}
 	// After storage_failed, the daemon may stop before it has saved its rollback.
 	request.mayHoldAddress = err == nil || c.isReplyMissing || getErrorCode(err) == codeIOFailure
 	if err != nil {
