@@ -1,7 +1,5 @@
 package messaging
 
-import "ringlet/internal/core/replica"
-
 // Kind identifies the body format of a message. Values are part of the wire
 // format: never reuse one that a released daemon has sent.
 type Kind uint8
@@ -47,7 +45,7 @@ const (
 	KindInitAcceptance Kind = 0x2e
 )
 
-// Package recovery. The second release also sends 0x31.
+// Package recovery.
 const (
 	KindRecoveryPoll   Kind = 0x3e
 	KindRecoveryAnswer Kind = 0x3f
@@ -73,14 +71,6 @@ const (
 const (
 	KindClaimRequest Kind = 0x46
 	KindClaimReply   Kind = 0x47
-)
-
-// Package refill, only below cluster version 3.
-const (
-	KindSubnetSearch  Kind = 0x50
-	KindSubnetOffer   Kind = 0x51
-	KindSubnetRequest Kind = 0x52
-	KindSubnetReply   Kind = 0x53
 )
 
 // Package audit.
@@ -122,13 +112,12 @@ func (k Kind) IsLiveness() bool { return k&0xf0 == 0x90 }
 // IsCausal reports whether messages of this kind need causal delivery, as kinds below 0x40 do.
 func (k Kind) IsCausal() bool { return k < 0x40 }
 
-// NeedsOnlyEpochs reports whether a causal kind, when sent at the given cluster
-// version, needs its sender's epochs but not its ring or flags.
-func (k Kind) NeedsOnlyEpochs(version replica.Version) bool {
+// NeedsOnlyEpochs reports whether a causal kind needs its sender's epochs but not its ring or flags.
+func (k Kind) NeedsOnlyEpochs() bool {
 	switch k {
 	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAcceptance, KindHeartbeat,
 		KindNotice, KindResume, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
-		return version.Supports(replica.FeatureEpochOnlyMessages)
+		return true
 	default:
 		return false
 	}

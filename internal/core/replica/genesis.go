@@ -58,13 +58,16 @@ func (r *Replica) CheckGenesis(genesis *Genesis) error {
 	return nil
 }
 
-// StoreGenesis makes the host a part of the cluster, durably.
+// StoreGenesis makes the host a part of the cluster, durably. It raises the version to MinPeerVersion,
+// because a peer that runs commit 4c224661 may have a lower one.
 func (r *Replica) StoreGenesis(genesis *Genesis, source env.LinkID) error {
 	if err := r.CheckGenesis(genesis); err != nil || r.genesis != nil {
 		return err
 	}
 	r.setGenesis(genesis)
 	r.log.AppendDurable(entryGenesis, codec.Encode(genesis))
+	r.flags = MinPeerVersion.Flags()
+	r.log.AppendDurable(entryFlags, codec.Encode(r.flags))
 	r.notifyObservers(Change{Source: source, Genesis: genesis})
 	return nil
 }

@@ -54,10 +54,7 @@ func (r *Replica) restoreGenesis(payload []byte) error {
 	if err := r.CheckGenesis(genesis); err != nil {
 		return err
 	}
-	if r.setGenesis(genesis); genesis.PlanDomain != 0 {
-		// The log may end before the entry that raises the version.
-		r.flags |= Version(FeatureAddressPlan).Flags()
-	}
+	r.setGenesis(genesis)
 	return nil
 }
 
@@ -134,7 +131,8 @@ func (r *Replica) EmitSnapshot(emit env.Emit) {
 	for _, newest := range r.epochs {
 		emit(entryEpoch, codec.Encode(newest))
 	}
-	r.emitVector(emit)
+	// The vector follows the records that it covers.
+	emit(entryVector, r.ring.CopyVector().AppendTo(nil))
 }
 
 // snapshotBatchSize is below ring.BatchSize, because peak memory during a

@@ -72,7 +72,7 @@ func TestLogAndSnapshotRestoreSameState(t *testing.T) {
 		require.Equal(t, expected.Genesis(), actual.Genesis())
 		require.Equal(t, expected.Epochs(), actual.Epochs())
 		require.Equal(t, expected.Ring().Digest(), actual.Ring().Digest())
-		require.Equal(t, replica.ImportComplete, actual.Flags())
+		require.Equal(t, replica.ImportComplete|replica.MinPeerVersion.Flags(), actual.Flags())
 	}
 }
 

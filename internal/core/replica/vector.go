@@ -10,7 +10,7 @@ import (
 // A host pulls their records again after a restart.
 const maxUnloggedWriteCount = 128
 
-// vectorState numbers this host's writes and logs the ring's version vector, which is empty without FeatureVersionVectors.
+// vectorState numbers this host's writes and logs the ring's version vector.
 type vectorState struct {
 	// unlogged holds the encoded entries that the log lacks, which cover unloggedWriteCount writes.
 	unlogged           []byte
@@ -25,9 +25,6 @@ func (r *Replica) SetIncarnation(incarnation uint32) { r.incarnation = incarnati
 
 // NumberRecords gives the records of one write by this process a Sequence that no vector covers.
 func (r *Replica) NumberRecords(records ring.Records) {
-	if !r.Supports(FeatureVersionVectors) {
-		return
-	}
 	if r.incarnation == 0 {
 		panic("replica: NumberRecords precedes SetIncarnation")
 	}
@@ -40,9 +37,6 @@ func (r *Replica) NumberRecords(records ring.Records) {
 // PublishWrites raises the entries of author, which is this host, as far as its log shows each
 // process's writes. It stops below the pending records, which are numbered but not yet in the ring.
 func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
-	if !r.Supports(FeatureVersionVectors) {
-		return
-	}
 	for writer, position := range r.ring.MaxPositions(author) {
 		for _, record := range pending {
 			if record.GetWriter() == writer {
@@ -58,7 +52,7 @@ func (r *Replica) PublishWrites(author hostid.ID, pending ring.Records) {
 // AdvanceVector joins entries into the vector. The ring must already include what they
 // cover. It takes ownership of entries. Only the recorder sees the change.
 func (r *Replica) AdvanceVector(entries ring.Vector, source env.LinkID) {
-	if len(entries) == 0 || !r.Supports(FeatureVersionVectors) {
+	if len(entries) == 0 {
 		return
 	}
 	raised, writeCount := r.ring.AdvanceVector(entries)
@@ -81,11 +75,4 @@ func (r *Replica) restoreVector(payload []byte) error {
 	entries, err := ring.DecodeVector(payload)
 	r.ring.AdvanceVector(entries)
 	return err
-}
-
-// emitVector follows the records in a snapshot.
-func (r *Replica) emitVector(emit env.Emit) {
-	if r.Supports(FeatureVersionVectors) {
-		emit(entryVector, r.ring.CopyVector().AppendTo(nil))
-	}
 }

@@ -16,10 +16,9 @@ import (
 
 var firstWriter = ring.Writer{Author: firstID, Incarnation: 1}
 
-func createVersion3Replica(t *testing.T, log *env.Log) *replica.Replica {
+func createWritingReplica(t *testing.T, log *env.Log) *replica.Replica {
 	state := createReplica(t, log)
 	state.SetIncarnation(firstWriter.Incarnation)
-	require.NoError(t, state.RaiseVersion(replica.Version3))
 	return state
 }
 
@@ -33,7 +32,7 @@ func numberGrant(state *replica.Replica, offset block.Offset) ring.Records {
 // The export is still pending after a restart. It holds back only the entry of its own process.
 func TestVectorDoesNotCoverAPendingExport(t *testing.T) {
 	var log memoryLog
-	state := createVersion3Replica(t, env.NewLog(&log))
+	state := createWritingReplica(t, env.NewLog(&log))
 	require.NoError(t, state.WriteRecords(numberGrant(state, 5)))
 	pending := numberGrant(state, 10)
 	require.NoError(t, state.WriteRecords(numberGrant(state, 20)))
@@ -57,7 +56,7 @@ func TestVectorDoesNotCoverAPendingExport(t *testing.T) {
 
 func TestDroppedRecordsResetTheVectorButNotTheSequence(t *testing.T) {
 	var log memoryLog
-	state := createVersion3Replica(t, env.NewLog(&log))
+	state := createWritingReplica(t, env.NewLog(&log))
 	require.NoError(t, state.WriteRecords(numberGrant(state, 10)))
 	original, extended := *state.Plan(), *state.Plan()
 	extended.Revision, extended.Domain = 1, 1
@@ -78,27 +77,9 @@ func TestDroppedRecordsResetTheVectorButNotTheSequence(t *testing.T) {
 	require.Equal(t, logged, restoreCopies(t, state, log)[0].Ring().CopyVector())
 }
 
-func TestNothingIsNumberedOrCoveredBelowVersion3(t *testing.T) {
-	state := createReplica(t, env.NewLog(new(memoryLog)))
-	records := numberGrant(state, 10)
-	require.Zero(t, records[0].Sequence)
-	require.NoError(t, state.WriteRecords(records))
-	state.PublishWrites(firstID, nil)
-	state.AdvanceVector(ring.Vector{{Writer: records[0].GetWriter(), Position: 500}}, 1)
-	require.Empty(t, state.Ring().CopyVector())
-	countEntries := func() (count int) {
-		state.EmitSnapshot(func(env.EntryKind, []byte) { count++ })
-		return count
-	}
-	require.NoError(t, state.RaiseVersion(replica.Version2))
-	version2Count := countEntries()
-	require.NoError(t, state.RaiseVersion(replica.Version3))
-	require.Equal(t, version2Count+1, countEntries(), "an older daemon cannot read the vector")
-}
-
 func TestLoggedVectorLagsByAtMost128Writes(t *testing.T) {
 	var log memoryLog
-	state := createVersion3Replica(t, env.NewLog(&log))
+	state := createWritingReplica(t, env.NewLog(&log))
 	require.NoError(t, state.MergeRecords(numberGrant(state, 10), 1))
 	for _, step := range []struct{ position, logged uint32 }{{128, 0}, {100, 0}, {129, 129}, {257, 129}, {258, 258}} {
 		state.AdvanceVector(ring.Vector{{Writer: firstWriter, Position: step.position}}, 1)
@@ -110,7 +91,7 @@ func TestLoggedVectorLagsByAtMost128Writes(t *testing.T) {
 
 func TestOnlyTheCoordinatorCoversTheTakeoversOfEarlierEpochs(t *testing.T) {
 	for source, expected := range map[env.LinkID]uint32{replica.Local: 7, 1: 0} {
-		state := createVersion3Replica(t, env.NewLog(new(memoryLog)))
+		state := createWritingReplica(t, env.NewLog(new(memoryLog)))
 		require.NoError(t, state.StoreEpoch(&epoch.Epoch{Domain: 1, Number: 2, Generation: 7}, source))
 		require.Equal(t, expected, state.Ring().GetCoveredPosition(ring.Writer{Author: hostid.NewPoolID(1)}))
 	}

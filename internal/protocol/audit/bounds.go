@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
@@ -116,10 +115,8 @@ func (c *check) compareBounds(unproven hostSet, done func()) {
 				return answer.Comparison.Hashes[segment.index] != upperHashes[segment.index]
 			}
 			switch {
-			case answer.Comparison == nil && answer.MaxVersion >= replica.Version4:
+			case answer.Comparison == nil:
 				c.markUnreached(hostSet{from: answer.describeHost()})
-			case answer.Comparison == nil: // A daemon up to commit a80d4a5 takes no snapshot.
-				delete(c.differences, from)
 			case !answer.Comparison.IsBelowLower && !slices.ContainsFunc(c.differences[from], hasOtherHash):
 				delete(c.differences, from)
 			}

@@ -10,8 +10,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
@@ -99,16 +97,4 @@ func TestCheckUnderLoadPassesWhileABlockIsAdded(t *testing.T) {
 	added, err := block.New(netip.MustParsePrefix("10.8.0.0/28"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	require.NoError(t, checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
-}
-
-func TestCheckUnderLoadPassesBesideAnOlderDaemon(t *testing.T) {
-	fleet, older := newLaggingFleet(t, time.Second)
-	messaging.Register(older, messaging.KindAuditPoll, func(from hostid.Node, request *pollRequest) error {
-		request.SnapshotID, request.Bounds = 0, nil
-		answer := older.buildReport(request, KernelState{})
-		answer.MaxVersion = replica.Version3
-		older.Send(from, messaging.KindAuditReport, answer)
-		return nil
-	})
-	require.True(t, runOperation(fleet, fleet.hosts[0].Check).HasPassed)
 }

@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/view"
 )
@@ -35,8 +34,6 @@ type Inspection struct {
 	UnknownSandboxCount int
 	// Unimported lists, during an import, the addresses of the host's own interfaces that it has not allocated.
 	Unimported []netip.Addr
-	// HasOlderDaemon means that the host's daemon is too old to report Unimported and UnknownSandboxCount.
-	HasOlderDaemon bool
 	// Allocated holds the offsets of the host's allocations. It may be nil if ScanError is set.
 	Allocated *block.Set
 	Overlaps  overlap.Findings
@@ -50,29 +47,17 @@ type Inspection struct {
 func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspection)) {
 	byNode, survey := map[hostid.Node]Inspection{}, newSurvey()
 	request := pollRequest{NeedsUnprotected: true, NeedsSets: true, Change: change}
-	// An older daemon reports a failed scan only in the first pass of a check.
-	if !a.state.Supports(replica.FeatureHostInspection) {
-		request.NeedsHashes = true
-	}
-	freesShared := !a.CollectUnreservedSharedOffsets(a.state.Plan(), change).IsEmpty()
 	a.startFleetPoll(poll{
 		request: request, needsCompleteScan: true, survey: survey,
 		receive: func(from hostid.Node, answer *report) {
 			kernel := answer.getKernelReport()
-			if makesAddition := change != (block.Change{}); makesAddition && !answer.MaxVersion.Supports(replica.FeatureHostInspection) {
-				kernel.Restriction = cmp.Or(kernel.Restriction, "its daemon is too old to check its routes")
-			}
-			if freesShared && !answer.MaxVersion.Supports(replica.FeatureSharedReservations) {
-				kernel.ScanError = cmp.Or(kernel.ScanError, "its daemon is too old to report a gateway that hosts share; upgrade it")
-			}
 			// The list may be truncated, so it does not prove that any other address is protected.
-			if count := len(answer.Unprotected); count >= maxUnprotectedCount || (count >= MaxSuspectCount && !answer.MaxVersion.Supports(replica.FeatureLongInspections)) {
+			if count := len(answer.Unprotected); count >= maxUnprotectedCount {
 				kernel.ScanError = cmp.Or(kernel.ScanError, fmt.Sprintf("it uses at least %d addresses that it does not own", count))
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
 				Unprotected: answer.Unprotected, Unimported: answer.Unimported, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
-				HasOlderDaemon: answer.MaxVersion < replica.Version4,
 			}
 		},
 		done: func(unanswered hostSet) {
@@ -85,7 +70,7 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 }
 
 // CollectUnreservedSharedOffsets returns the offset of the reservation with IsShared that change ends or opens to requests, if any.
-// After an import it covers every static reservation that ends, which may be from below replica.FeatureSharedReservations.
+// After an import it covers every static reservation that ends, because one from below cluster version 4 has no IsShared.
 func (a *Auditor) CollectUnreservedSharedOffsets(plan *block.Plan, change block.Change) *block.Set {
 	offsets := block.NewSet()
 	for _, reservation := range plan.ListReservations() {

@@ -73,17 +73,16 @@ type report struct {
 	Kernel *api.KernelReport `cbor:"30,keyasint,omitempty"`
 	// Unprotected holds the first maxUnprotectedCount addresses that NeedsUnprotected asks for.
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
-	// Unimported accompanies Unprotected, except from a daemon up to commit a80d4a5.
+	// Unimported accompanies Unprotected.
 	Unimported []netip.Addr `cbor:"37,keyasint,omitempty"`
-	// Overlaps and LacksIPv6 accompany Unprotected, except from a daemon without replica.FeatureHostInspection.
+	// Overlaps and LacksIPv6 accompany Unprotected.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
-	// Fleet and Refusals are zero in the report of a daemon up to commit a80d4a5.
-	Fleet    fleetView `cbor:"13,keyasint,omitzero"`
-	Refusals []Refusal `cbor:"14,keyasint,omitempty"`
-	// Joiners accompanies Unprotected, except from those daemons.
+	Fleet     fleetView        `cbor:"13,keyasint,omitzero"`
+	Refusals  []Refusal        `cbor:"14,keyasint,omitempty"`
+	// Joiners accompanies Unprotected.
 	Joiners []joiners.Joiner `cbor:"15,keyasint,omitempty"`
-	// UnknownSandboxCount accompanies a scan, except from those daemons.
+	// UnknownSandboxCount accompanies a scan.
 	UnknownSandboxCount int `cbor:"36,keyasint,omitempty"`
 	// Comparison answers Bounds, if the host has the snapshot.
 	Comparison *boundsComparison `cbor:"32,keyasint,omitempty"`

@@ -58,14 +58,12 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	for _, peer := range peers {
 		state.Version = min(state.Version, peer.MaxVersion)
 	}
-	state.Genesis.IsUnrouted = options.Tolerated == 0 && state.Version.Supports(replica.FeatureUnroutedBlocks)
+	state.Genesis.IsUnrouted = options.Tolerated == 0
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
 		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
 	}
-	if state.Version.Supports(replica.FeatureAddressPlan) {
-		largest := slices.MaxFunc(state.Epochs, func(left, right *epoch.Epoch) int { return len(left.Members) - len(right.Members) })
-		state.Genesis.PlanDomain = largest.Domain
-	}
+	largest := slices.MaxFunc(state.Epochs, func(left, right *epoch.Epoch) int { return len(left.Members) - len(right.Members) })
+	state.Genesis.PlanDomain = largest.Domain
 	epoch.DivideBlock(f.replica.Block(), state.Epochs)
 	return state
 }
@@ -94,7 +92,7 @@ func (f *Founder) storeFirstState(value []byte) error {
 		return err
 	}
 	err = f.replica.StoreGenesis(state.Genesis, replica.Local)
-	if err == nil && state.Version > replica.Version1 {
+	if err == nil && state.Version > replica.MinPeerVersion {
 		err = f.replica.RaiseVersion(state.Version)
 	}
 	for _, first := range state.Epochs {

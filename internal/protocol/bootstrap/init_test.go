@@ -71,7 +71,7 @@ func TestInitWithImportIsRefusedByClusterWithoutOne(t *testing.T) {
 }
 
 func TestClusterStartsAtFoundingVersion(t *testing.T) {
-	for configured, expected := range map[replica.Version]replica.Version{0: replica.MaxVersion, replica.Version1: replica.Version1} {
+	for configured, expected := range map[replica.Version]replica.Version{0: replica.MaxVersion, replica.Version4: replica.Version4} {
 		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: configured})
 		cluster.AddHosts("a", 4)
 		cluster.Bootstrap()

@@ -64,7 +64,7 @@ type Table struct {
 	markStale   func(reason string)
 	self        hostid.Node
 
-	isConfirmed, isCounting, isTransferPosted bool
+	isCounting, isTransferPosted bool
 	// syncedCount is the own count that is durable before any later frame leaves the host.
 	syncedCount uint64
 	counts      countsByNode
@@ -96,7 +96,6 @@ func (t *Table) Start(self hostid.Node, isConfirmed bool) {
 	t.self = self
 	messaging.Register(t.network, messaging.KindChangeCounts, t.handleReport)
 	t.network.Subscribe(messaging.Observer{Synchronized: t.requestTable, ReachabilityChanged: t.relayIfUnlinked})
-	t.state.Subscribe(func(replica.Change) { t.resumeCounting() })
 	if isConfirmed {
 		t.MarkConfirmed()
 	} else {
@@ -106,12 +105,7 @@ func (t *Table) Start(self hostid.Node, isConfirmed bool) {
 
 // MarkConfirmed tells that the host's state has been confirmed.
 func (t *Table) MarkConfirmed() {
-	t.isConfirmed = true
-	t.resumeCounting()
-}
-
-func (t *Table) resumeCounting() {
-	if !t.isCounting && t.isConfirmed && t.state.Supports(replica.FeatureChangeCounts) {
+	if !t.isCounting {
 		t.isCounting = true
 		t.local.ResumeChangeCount()
 		t.publishTask.scheduleRun()
@@ -167,7 +161,7 @@ func (t *Table) isNeighbor(node hostid.Node) bool {
 
 // requestTable fetches the counts that were relayed while the two hosts may have been apart.
 func (t *Table) requestTable(peer messaging.Peer) {
-	if t.state.Supports(replica.FeatureChangeCounts) && t.isNeighbor(peer.Node) {
+	if t.isNeighbor(peer.Node) {
 		t.network.Send(peer.Node, messaging.KindChangeCounts, countReport{NeedsTable: true})
 	}
 }
@@ -245,7 +239,7 @@ func (t *Table) sendRelayedCounts() {
 // raiseCount reports whether count is a new highest count of another host.
 func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 	knownCount := t.GetCount(node)
-	if count <= knownCount || !t.state.Supports(replica.FeatureChangeCounts) {
+	if count <= knownCount {
 		return false
 	}
 	if node == t.self {

@@ -1,14 +1,12 @@
 package claims_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -41,13 +39,7 @@ func TestReplayedReleasesMoveNoSpaceToASilentHost(t *testing.T) {
 }
 
 func TestGatedAddressStaysListedUntilAScanHasPassedIt(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) { checkGatedAddressListing(t, version) })
-	}
-}
-
-func checkGatedAddressListing(t *testing.T, version replica.Version) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 5)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	observer, holder, owner := cluster.Hosts[0], cluster.Hosts[1], cluster.Hosts[2]
 	offset, holderID := refilltest.FindLowestFree(owner), holder.ID()
 	isListed := func() bool {

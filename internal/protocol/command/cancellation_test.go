@@ -18,7 +18,7 @@ type disconnectedCaller struct{}
 func (disconnectedCaller) IsDisconnected() bool { return true }
 
 func TestInterruptedCommandsChangeNothing(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 5)
 	operator, destroyedID := sites[0][0], simulator.DestroyHosts(sites[0][4])[0]
 	var canceled api.Cancellation
 	canceled.SetCaller(disconnectedCaller{})
@@ -33,7 +33,7 @@ func TestInterruptedCommandsChangeNothing(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	state := operator.Node.Replica
 	require.Empty(t, state.Plan().Reservations)
-	require.Equal(t, replica.Version2, state.Version())
+	require.Equal(t, replica.Version4, state.Version())
 	require.False(t, state.Epoch(destroyedID.Domain).IsFencedOrRetired(destroyedID))
 }
 

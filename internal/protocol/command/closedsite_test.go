@@ -24,7 +24,7 @@ func closeSite(t *testing.T, cluster *simulator.Cluster, operator *simulator.Hos
 }
 
 func TestCommandsWaitForTheSurvivorsOfAClosedSite(t *testing.T) {
-	cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: replica.Version3})
+	cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: replica.Version4})
 	operator, lost := cluster.AddHosts("a", 4)[0], cluster.AddHosts("b", 3)
 	cluster.RunFor(time.Second)
 	operator.Node.Founder.Init(bootstrap.InitOptions{NeedsImport: true}, func(_ bootstrap.InitResult, err error) { require.NoError(t, err) })

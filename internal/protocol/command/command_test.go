@@ -166,12 +166,12 @@ func TestCutOffHostDoesNotChangeThePlanUnchecked(t *testing.T) {
 }
 
 func TestRaiseNeedsMostHostsOfEverySite(t *testing.T) {
-	_, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 5, 4)
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 5, 4)
 	operator := sites[0][0]
 	sites[1][0].CutPower()
 	sites[1][1].Pause()
 	requireRefusal(t, operator.RaiseVersion().Wait().Err, advice.CauseUpgradeUnconfirmed, `"b"`)
-	require.Equal(t, replica.Version2, operator.Node.Replica.Version())
+	require.Equal(t, replica.Version4, operator.Node.Replica.Version())
 
 	sites[1][1].Resume()
 	call := operator.RaiseVersion().Wait()

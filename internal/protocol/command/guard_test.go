@@ -95,14 +95,14 @@ func TestPlanChangeNeedsNoQuorumOfASupersededDomain(t *testing.T) {
 }
 
 func TestVersionQueryNeitherRaisesNorRefuses(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version2}, 3, 1)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 3, 1)
 	operator := sites[0][0]
 	sites[1][0].CutPower()
 	for _, step := range []struct {
 		request  api.ClusterVersionRequest
 		expected replica.Version
 	}{
-		{api.ClusterVersionRequest{}, replica.Version2},
+		{api.ClusterVersionRequest{}, replica.Version4},
 		{api.ClusterVersionRequest{ShouldRaise: true, IsForced: true}, replica.MaxVersion},
 		{api.ClusterVersionRequest{ShouldRaise: true}, replica.MaxVersion},
 	} {

@@ -63,16 +63,8 @@ func (r *Runner) checkHostAddressesImported(inspections []audit.Inspection) erro
 		return err
 	}
 	var allocated block.Set
-	var outdated []api.Host
 	for _, inspection := range inspections {
 		allocated.Or(&inspection.Allocated.Bitmap)
-		if inspection.HasOlderDaemon {
-			outdated = append(outdated, inspection.Host)
-		}
-	}
-	if len(outdated) > 0 {
-		return r.refuseCommand(advice.CauseScanIncomplete, "nothing was changed, because the daemons of these hosts are too old to report "+
-			"an address of their interfaces that no host has imported: %s; upgrade them first", formatList("%q", outdated))
 	}
 	var missing []string
 	for _, inspection := range inspections {

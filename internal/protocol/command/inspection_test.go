@@ -59,13 +59,6 @@ func TestHostWithARestrictedScanIsUnchecked(t *testing.T) {
 	require.Equal(t, []api.UncheckedHost{{Host: inspections[1].Host, Reason: "unprivileged"}}, listUnchecked(&audit.Survey{}, inspections))
 }
 
-func TestImportDoesNotFinishBesideAnOlderDaemon(t *testing.T) {
-	inspections := []audit.Inspection{{Host: api.Host{Name: "a-1"}, Allocated: block.NewSet()}}
-	require.NoError(t, createRunner().checkHostAddressesImported(inspections))
-	inspections[0].HasOlderDaemon = true
-	require.ErrorContains(t, createRunner().checkHostAddressesImported(inspections), `"a-1"; upgrade them first`)
-}
-
 // CheckSandboxes exposes checkSandboxes to the tests that need a simulated cluster.
 func (r *Runner) CheckSandboxes(inspections []audit.Inspection) error {
 	return r.checkSandboxes(inspections)

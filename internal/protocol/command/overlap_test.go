@@ -158,7 +158,8 @@ func TestJoinerWaitsOnlyOnAnUnacceptedNetworkAroundABlock(t *testing.T) {
 }
 
 func TestJoinerWaitsOnANetworkAroundABlockOfAnEarlierVersion(t *testing.T) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "172.16.0.0/15", FoundingVersion: replica.Version3}, 3)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "172.16.0.0/15", FoundingVersion: replica.Version4}, 3)
+	cluster.MigrateFrom(replica.Version3)
 	joiner := cluster.AddHost("a")
 	addInterface(joiner, "eth1", "172.20.0.9/12")
 	var violation error

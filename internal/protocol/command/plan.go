@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/view"
@@ -54,7 +53,7 @@ type planChange struct {
 // request.SkipsSilent. It succeeds only if the change would survive the loss of any site: a majority of the
 // voters of every domain has it, and for a reservation so have the owners of its addresses.
 func (r *Runner) ChangePlan(request PlanRequest, done func(api.PlanChangeResult, error)) {
-	request.Change.IsUnrouted = request.Change.AddedBlock != nil && !request.AllowsRouted && r.node.Replica.Supports(replica.FeatureUnroutedBlocks)
+	request.Change.IsUnrouted = request.Change.AddedBlock != nil && !request.AllowsRouted
 	r.planChanges = append(r.planChanges, &planChange{Runner: r, PlanRequest: request, done: done})
 	r.startUnblockedChanges()
 }

@@ -8,7 +8,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/view"
@@ -57,7 +56,7 @@ func (r *Runner) omitRecordedAddresses(inspections []audit.Inspection) []audit.I
 	for index, inspection := range inspections {
 		holder, _ := hostid.Parse(inspection.Host.ID) // A host without an identity has no domain.
 		newest := state.Epoch(holder.Domain)
-		if len(inspection.Unprotected) == 0 || newest == nil || !state.Supports(replica.FeatureTakeoverForHolders) {
+		if len(inspection.Unprotected) == 0 || newest == nil {
 			continue
 		}
 		recorded := newest.CollectUnowned(holder).CopyIntersection(inspection.Allocated)

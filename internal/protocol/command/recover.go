@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/view"
@@ -49,8 +48,6 @@ func (r *Runner) checkRecovery() error {
 		return api.NewRefusal(api.NotReady, advice.CauseNotJoined, "%s", r.node.ExplainState())
 	case r.node.CheckConfirmed() != nil:
 		return api.NewError(api.NotReady, "%v", r.node.CheckConfirmed())
-	case !state.Supports(replica.FeatureClosures):
-		return r.refuseCommand(advice.CauseRecoveryVersion, "a recovery needs cluster version %d, and the cluster has version %d", replica.FeatureClosures, state.Version())
 	}
 	return nil
 }
@@ -107,9 +104,6 @@ func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
 		id, _ := hostid.Parse(inspection.Host.ID) // A host without an identity matches no node.
 		isPredecessor := func(member *epoch.Member) bool {
 			return member.ID.Node != id.Node && (strings.EqualFold(member.Name, inspection.Host.Name) || (member.MachineID != "" && member.MachineID == machineIDs[id]))
-		}
-		if inspection.HasOlderDaemon && inspection.Restriction == "" {
-			inspection.Restriction = "its daemon is too old to report sandboxes"
 		}
 		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closed, isPredecessor) {
 			hosts = append(hosts, inspection.Host)

@@ -15,7 +15,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -58,11 +57,7 @@ func TestPlanChangeProtectsTheAddressesOfASilentHost(t *testing.T) {
 
 // pauseJoiningSuccessor returns the running hosts, and an identity whose successor was paused before it could join.
 func pauseJoiningSuccessor(t *testing.T) (*simulator.Cluster, []*simulator.Host, hostid.ID, *simulator.Host) {
-	return pauseJoiningSuccessorAtVersion(t, replica.MaxVersion)
-}
-
-func pauseJoiningSuccessorAtVersion(t *testing.T, version replica.Version) (*simulator.Cluster, []*simulator.Host, hostid.ID, *simulator.Host) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 7)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
 	wiped := sites[0][6]
 	previousID, successor := wiped.ID(), wiped.WipeDisk()
 	successor.Kernel.Network = overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
@@ -229,16 +224,14 @@ func TestReclaimWaitsForAJoinerWhoseEndpointAnotherMachineHas(t *testing.T) {
 }
 
 func TestHostThatRebootedBeforeInitIsNotItsOwnSuccessor(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
-		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: version})
-		hosts := cluster.AddHosts("a", 3)
-		cluster.RunFor(5 * time.Second)
-		hosts[2].Reboot()
-		cluster.RunFor(10 * time.Second)
-		cluster.Bootstrap()
-		cluster.RunFor(20 * time.Second)
-		require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
-	}
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	cluster.RunFor(5 * time.Second)
+	hosts[2].Reboot()
+	cluster.RunFor(10 * time.Second)
+	cluster.Bootstrap()
+	cluster.RunFor(20 * time.Second)
+	require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
 }
 
 // A takeover names only one holder, which can release the address and allocate it again.
@@ -327,18 +320,14 @@ func requireAddressProtected(t *testing.T, cluster *simulator.Cluster, holder, o
 }
 
 func TestPeerOfOnlyTheNodeFromBeforeInitDoesNotBlockAReclaim(t *testing.T) {
-	reclaimRebootedHost := func(version replica.Version) error {
-		cluster := simulator.NewForTest(t, simulator.Options{FoundingVersion: version})
-		hosts := cluster.AddHosts("a", 3)
-		cluster.RunFor(5 * time.Second)
-		cluster.Partition(hosts[1:2], hosts[2:])
-		hosts[2].Reboot()
-		cluster.RunFor(10 * time.Second)
-		cluster.Bootstrap()
-		cluster.Heal()
-		cluster.RunFor(time.Minute)
-		return hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err
-	}
-	require.NoError(t, reclaimRebootedHost(replica.MaxVersion))
-	require.NoError(t, reclaimRebootedHost(replica.Version3))
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	hosts := cluster.AddHosts("a", 3)
+	cluster.RunFor(5 * time.Second)
+	cluster.Partition(hosts[1:2], hosts[2:])
+	hosts[2].Reboot()
+	cluster.RunFor(10 * time.Second)
+	cluster.Bootstrap()
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
 }

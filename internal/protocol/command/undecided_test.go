@@ -12,9 +12,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/command"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -77,12 +75,6 @@ func TestInterruptedReserveDoesNotUndoALaterUnreserve(t *testing.T) {
 	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 	reserve, unreserve := createOppositeChanges(cluster)
 	require.NoError(t, checkAfterInterruption(t, cluster, reserve, unreserve))
-}
-
-func TestReserveOutlastsAnInterruptedUnreserveBelowVersion4(t *testing.T) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version3}, 3)
-	reserve, unreserve := createOppositeChanges(cluster)
-	knownbug.ExpectFailure(t, "N342", checkAfterInterruption(t, cluster, unreserve, reserve))
 }
 
 // holdProposal runs the cluster until the next plan proposal, and returns it undelivered.

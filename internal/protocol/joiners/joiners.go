@@ -87,26 +87,13 @@ func (l *List) Start() {
 	for _, newest := range l.state.Epochs() {
 		l.scheduleProbes(newest.Domain)
 	}
-	isDurable := l.state.Supports(replica.FeatureDurableJoiners)
 	l.state.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
 			l.pruneJoiners()
 			l.matchNewMembers(change.Previous, change.Epoch)
 			l.scheduleProbes(change.Epoch.Domain)
 		}
-		if !isDurable && l.state.Supports(replica.FeatureDurableJoiners) {
-			isDurable = true
-			l.publishJoiners()
-		}
 	})
-}
-
-// publishJoiners logs and floods the entries from before the cluster version had replica.FeatureDurableJoiners.
-func (l *List) publishJoiners() {
-	for _, joiner := range l.ListJoiners() {
-		l.commitChange(change{Joiner: joiner})
-		l.scheduleFlood(joiner)
-	}
 }
 
 // ListJoiners returns a copy of the list.
@@ -142,7 +129,7 @@ func (l *List) matchNewMembers(previous, newest *epoch.Epoch) {
 
 func (l *List) recordJoiner(peer messaging.Peer, predecessor hostid.ID, linkedEpoch uint32) {
 	joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, linkedEpoch, peer.MachineID}
-	if l.addJoiner(joiner) && l.state.Supports(replica.FeatureDurableJoiners) {
+	if l.addJoiner(joiner) {
 		l.scheduleFlood(joiner)
 	}
 }
@@ -197,12 +184,10 @@ func hasSameKey(first, second Joiner) bool {
 
 func (l *List) commitChange(next change) {
 	l.applyChange(next)
-	if l.state.Supports(replica.FeatureDurableJoiners) {
-		l.environment.Log.AppendDurable(EntryJoiner, codec.Encode(next))
-		// The barrier alone syncs only before the next frame, which an idle host may not send.
-		if !next.IsRemoved {
-			l.syncLog(l.environment.Log.Barrier(), func(error) {})
-		}
+	l.environment.Log.AppendDurable(EntryJoiner, codec.Encode(next))
+	// The barrier alone syncs only before the next frame, which an idle host may not send.
+	if !next.IsRemoved {
+		l.syncLog(l.environment.Log.Barrier(), func(error) {})
 	}
 }
 
@@ -257,11 +242,9 @@ func (l *List) Restore(payload []byte) error {
 	return err
 }
 
-// EmitSnapshot emits the list, unless an older daemon may have to read the log.
+// EmitSnapshot emits the list.
 func (l *List) EmitSnapshot(emit env.Emit) {
-	if l.state.Supports(replica.FeatureDurableJoiners) {
-		for _, joiner := range l.joiners {
-			emit(EntryJoiner, codec.Encode(change{Joiner: joiner}))
-		}
+	for _, joiner := range l.joiners {
+		emit(EntryJoiner, codec.Encode(change{Joiner: joiner}))
 	}
 }

@@ -23,7 +23,6 @@ const (
 )
 
 // probe asks the predecessor of Joiner whether it runs. The answer is the same message with IsAnswer.
-// An earlier release ignores it.
 type probe struct {
 	Joiner   Joiner `cbor:"1,keyasint"`
 	IsAnswer bool   `cbor:"2,keyasint,omitempty"`

@@ -8,7 +8,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/simulator"
 )
@@ -25,18 +24,16 @@ func requireSurvivesOutage(t *testing.T, cluster *simulator.Cluster, host *simul
 }
 
 func TestReportAboutAnEarlierInstallationIsNoEvidence(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version1, replica.MaxVersion} {
-		for _, uptime := range []time.Duration{0, time.Minute} {
-			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true, FoundingVersion: version}, 5)
-			wiped := sites[0][4]
-			wiped.Destroy()
-			cluster.ReportedMachineIDs[wiped.Config.MachineID] = true
-			cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
-			reinstalled := wiped.Reinstall()
-			require.True(t, cluster.RunUntil(time.Minute, reinstalled.IsServing))
-			cluster.RunFor(uptime)
-			requireSurvivesOutage(t, cluster, reinstalled)
-		}
+	for _, uptime := range []time.Duration{0, time.Minute} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, 5)
+		wiped := sites[0][4]
+		wiped.Destroy()
+		cluster.ReportedMachineIDs[wiped.Config.MachineID] = true
+		cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
+		reinstalled := wiped.Reinstall()
+		require.True(t, cluster.RunUntil(time.Minute, reinstalled.IsServing))
+		cluster.RunFor(uptime)
+		requireSurvivesOutage(t, cluster, reinstalled)
 	}
 }
 

@@ -67,8 +67,6 @@ type identityKeeper struct {
 	needsInspection func() bool
 	// unownedSource is the argument of SetUnownedSource, or nil.
 	unownedSource func(reported *block.Set) []block.Offset
-	// answeredUnowned is the list in the latest answer of this process to a poll, or nil.
-	answeredUnowned *block.Set
 	// mayJoin, if not nil, is the condition of the first admission.
 	mayJoin   func() bool
 	isLeaving bool
@@ -254,7 +252,6 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 		return result
 	}
 	result.ID, result.Responder.Unowned = k.ID, k.listUnowned(polled)
-	k.answeredUnowned = epoch.Unowned{Offsets: result.Responder.Unowned}.CollectOffsets()
 	if k.needsDescription(polled) {
 		result.Responder.Description = describePeer(k.self, result.ID)
 	}

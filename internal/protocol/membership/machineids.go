@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/replica"
 )
 
 // machineIDIndex caches epoch.FindSharedMachineIDs, which reads every member of the fleet.
@@ -26,7 +25,7 @@ func (i *machineIDIndex) getShared() map[string]bool {
 
 // needsRecording reports whether a member of newest has a shared machine ID that newest does not list.
 func (i *machineIDIndex) needsRecording(newest *epoch.Epoch) bool {
-	return i.replica.Supports(replica.FeatureSharedMachineIDs) && len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
+	return len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
 }
 
 // explainShared describes the machine IDs that several members have now.

@@ -164,7 +164,7 @@ type answer struct {
 	Records ring.Records `cbor:"12,keyasint,omitzero"`
 	// Suspects lists the active members that the sender has failed to dial.
 	Suspects []hostid.Node `cbor:"13,keyasint,omitempty"`
-	// ExportTokens identifies the sender's pending exports. An earlier release does not set HasExportTokens.
+	// ExportTokens identifies the sender's pending exports. A daemon of commit 4c224661 ignores it without HasExportTokens.
 	ExportTokens    []uint64 `cbor:"14,keyasint,omitempty"`
 	HasExportTokens bool     `cbor:"15,keyasint,omitempty"`
 	BootToken       uint64   `cbor:"20,keyasint,omitempty"`

@@ -4,7 +4,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 )
 
 const reasonPlan roundReason = "plan"
@@ -36,7 +35,5 @@ func (d domainScope) findProposedPlan() *block.Plan {
 }
 
 func (d domainScope) addPlanToPoll(result *epoch.PollResult) {
-	if d.replica.Supports(replica.FeatureAddressPlan) {
-		result.Plan, result.ProposedPlan = d.replica.Plan(), d.findProposedPlan()
-	}
+	result.Plan, result.ProposedPlan = d.replica.Plan(), d.findProposedPlan()
 }

@@ -8,7 +8,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 )
 
 // This file applies the rules of package epoch for voters that have rebooted. See epoch.Gap.
@@ -19,13 +18,8 @@ func (m *Membership) RecordReboot() {
 	m.identity.saveIdentity()
 }
 
-// RecordConfirmation requests the rounds that record the boot token. Below cluster version 4 it drops the token: no
-// round can record it, so the host would count as rebooted in the first round after the raise.
+// RecordConfirmation requests the rounds that record the boot token.
 func (m *Membership) RecordConfirmation() {
-	if m.identity.BootToken != 0 && !m.replica.Supports(replica.FeatureVoterBoots) {
-		m.identity.BootToken = 0
-		m.identity.saveIdentity()
-	}
 	for _, newest := range m.replica.Epochs() {
 		// Until a round has recorded the token, the loss of another voter can leave a gap.
 		if m.isRunning() && m.identity.isRebootedVoter(newest) {
@@ -35,7 +29,7 @@ func (m *Membership) RecordConfirmation() {
 }
 
 func (k *identityKeeper) isRebootedVoter(newest *epoch.Epoch) bool {
-	return newest.IsRebootedVoter(k.self.Node, k.getBootToken())
+	return newest.IsRebootedVoter(k.self.Node, k.BootToken)
 }
 
 // spareVoterCheck collects the voters that have acknowledged one quorum write or proposal.
@@ -54,14 +48,6 @@ func (c *spareVoterCheck) recordVoter(newest *epoch.Epoch, node hostid.Node, boo
 	c.voters[node] = true
 	c.hasRebootedVoter = c.hasRebootedVoter || newest.IsRebootedVoter(node, bootToken)
 	return !c.hasRebootedVoter || c.isWaived || newest.Voters.HasSpareVoter(c.voters)
-}
-
-// getBootToken returns the token for this host's replies.
-func (k *identityKeeper) getBootToken() uint64 {
-	if !k.replica.Supports(replica.FeatureVoterBoots) {
-		return 0
-	}
-	return k.BootToken
 }
 
 // hasCompleteQuorum reports whether the poll has its quorum, and the spare voters that it needs.

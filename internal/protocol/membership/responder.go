@@ -42,7 +42,7 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
-	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.getBootToken()
+	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.BootToken
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}

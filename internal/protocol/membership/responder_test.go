@@ -14,9 +14,8 @@ import (
 )
 
 // newTrackingHost returns a host whose set of unreported addresses is complete and empty.
-func newTrackingHost(t *testing.T, version replica.Version) *mockHost {
+func newTrackingHost(t *testing.T) *mockHost {
 	h := newMockHost(t)
-	require.NoError(t, h.replica.RaiseVersion(version))
 	h.identity.introduceSelf(h.replica.Epoch(1))
 	h.decideWithOwnAnswer(t)
 	require.Empty(t, h.unreported.listSpans())
@@ -26,17 +25,15 @@ func newTrackingHost(t *testing.T, version replica.Version) *mockHost {
 func TestEachConditionAloneMakesAnAnswerBringTheRing(t *testing.T) {
 	own, other := epoch.Voters{localID}, epoch.Voters{peerID}
 	for name, test := range map[string]struct {
-		version                replica.Version
 		id                     hostid.ID
 		voters, previousVoters epoch.Voters
 	}{
-		"none":           {replica.Version3, localID, other, nil},
-		"version 2":      {replica.Version2, localID, other, nil},
-		"another domain": {replica.Version3, foreignID, other, nil},
-		"voter":          {replica.Version3, localID, own, nil},
-		"previous voter": {replica.Version3, localID, other, own},
+		"none":           {localID, other, nil},
+		"another domain": {foreignID, other, nil},
+		"voter":          {localID, own, nil},
+		"previous voter": {localID, other, own},
 	} {
-		h := newTrackingHost(t, test.version)
+		h := newTrackingHost(t)
 		require.NoError(t, h.replica.StoreEpoch(&epoch.Epoch{
 			Domain: 1, Site: "a", Number: 3, Members: []*epoch.Member{{ID: localID, State: epoch.Suspended}, {ID: peerID}}, Voters: test.voters, PreviousVoters: test.previousVoters,
 		}, 1))
@@ -61,7 +58,7 @@ func TestAnswerListsPendingExportsAndCarriesThemUntilARelease(t *testing.T) {
 }
 
 func TestReceivedAddressesStayUnreportedUntilARoundDecidesTheAnswer(t *testing.T) {
-	h, received := newTrackingHost(t, replica.Version3), createExportRequest(peerID, 110).Writes[0].Exports
+	h, received := newTrackingHost(t), createExportRequest(peerID, 110).Writes[0].Exports
 	received[0].Owner = localID
 	require.NoError(t, h.replica.MergeRecords(received, 1))
 	for _, step := range []struct {
@@ -78,7 +75,7 @@ func TestReceivedAddressesStayUnreportedUntilARoundDecidesTheAnswer(t *testing.T
 }
 
 func TestAnswerWithTooManyRecordsBringsTheRing(t *testing.T) {
-	h := newTrackingHost(t, replica.Version3)
+	h := newTrackingHost(t)
 	h.replica.Ring().Grow(4 * maxReportedRecordCount)
 	var records ring.Records
 	for index := range block.Offset(maxReportedRecordCount + 1) {
@@ -104,7 +101,7 @@ func TestAnswerCountsOnlyAfterItsRecordsAreMergedAndProveNothingStale(t *testing
 }
 
 func TestAnswerOfAnOrdinaryMemberCarriesItsUnreportedRecords(t *testing.T) {
-	h, granted := newTrackingHost(t, replica.Version3), block.NewSpan(10, 12)
+	h, granted := newTrackingHost(t), block.NewSpan(10, 12)
 	h.replica.Epoch(1).Voters, h.replica.Epoch(1).PreviousVoters = epoch.Voters{peerID}, nil
 	h.writeGrant(t, granted)
 	h.sent = nil
@@ -114,7 +111,6 @@ func TestAnswerOfAnOrdinaryMemberCarriesItsUnreportedRecords(t *testing.T) {
 
 func TestRestartKeepsNeitherAnIncompleteSetNorDecidedAddresses(t *testing.T) {
 	h, granted := newMockHost(t), block.NewSpan(100, 102)
-	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
 	h.environment.Log.RaiseBarrier()
 	for _, restarted := range restartBothWays(t, h) {
 		require.False(t, restarted.unreported.isComplete)

@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 )
 
 const (
@@ -286,7 +285,5 @@ func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
 	result.MaxVoterCount = s.maxVoterCount
 	s.addClosuresToPoll(result)
-	if s.replica.Supports(replica.FeatureSharedMachineIDs) {
-		result.SharedMachineIDs = s.machineIDs.getShared()
-	}
+	result.SharedMachineIDs = s.machineIDs.getShared()
 }

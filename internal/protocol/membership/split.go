@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/query"
 )
 
@@ -84,7 +83,7 @@ func listActiveNodes(newest *epoch.Epoch) (nodes []hostid.Node) {
 func (s *splitDetector) pollMembersWithoutVoters() {
 	polled, now := s.getNewestEpoch(), s.environment.Now()
 	hasRecentReport := now < s.failedPollExpiry-stallRetention+memberPollInterval
-	if hasRecentReport || !s.replica.Supports(replica.FeatureEpochOnlyMessages) || s.network.DrawFloodDelay() > 0 {
+	if hasRecentReport || s.network.DrawFloodDelay() > 0 {
 		return
 	}
 	askHosts := func(targets []hostid.Node, handleVoterSilence func(answered paxos.NodeSet)) {
@@ -128,17 +127,9 @@ func (s *splitDetector) pollVoters() {
 	s.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, splitReport{Domain: s.id, IsUnreachable: s.isUnreachable()})
 }
 
-// askVoters publishes whether any of voters answers. An older daemon knows only the
-// liveness poll, which makes every host that relays it pull the ring.
+// askVoters publishes whether any of voters answers.
 func (s *splitDetector) askVoters(voters []hostid.Node) {
 	isSufficient := func(paxos.NodeSet) bool { return true }
-	if !s.replica.Supports(replica.FeatureEpochOnlyMessages) {
-		s.poller.startPoll(&LivenessPoll{
-			Targets: voters, Timeout: quorumTimeout, IsSufficient: isSufficient,
-			Done: func(answers LivenessAnswers) { s.publishSplit(len(answers) == 0) },
-		})
-		return
-	}
 	s.startSplitPoll(voters, isSufficient, func(answered paxos.NodeSet) { s.publishSplit(len(answered) == 0) })
 }
 

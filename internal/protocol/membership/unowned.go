@@ -3,7 +3,6 @@ package membership
 import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/replica"
 )
 
 // SetUnownedSource sets the source of epoch.Responder.Unowned. reported holds the offsets that the polled epoch lists for this host.
@@ -38,7 +37,7 @@ func (k *identityKeeper) listUnowned(polled *epoch.Epoch) []block.Offset {
 	return listed[:min(len(listed), epoch.MaxUnownedCount)]
 }
 
-// hasOutdatedUnowned lasts only until the next answer while a round may have a coordinator that does not update the list.
+// hasOutdatedUnowned reports whether newest lists an offset that the host now owns or no longer has.
 func (k *identityKeeper) hasOutdatedUnowned(newest *epoch.Epoch) bool {
 	recorded := newest.CollectUnowned(k.ID)
 	if recorded.IsEmpty() {
@@ -46,9 +45,6 @@ func (k *identityKeeper) hasOutdatedUnowned(newest *epoch.Epoch) bool {
 	}
 	for _, offset := range k.listUnowned(newest) {
 		recorded.Remove(offset)
-	}
-	if k.answeredUnowned != nil && !k.replica.Supports(replica.FeatureTakeoverForHolders) {
-		recorded.And(&k.answeredUnowned.Bitmap)
 	}
 	return !recorded.IsEmpty()
 }

@@ -27,8 +27,7 @@ type unreportedAddresses struct {
 	// isComplete is false if the host may have written records before it kept the
 	// set. Its answers are then causal, until a round has decided one.
 	isComplete bool
-	// isLogged means that the log holds the set. An older daemon cannot read
-	// such entries, so they need replica.FeatureEpochOnlyMessages.
+	// isLogged means that the log holds the set.
 	isLogged bool
 	// answered holds the addresses of the first answer that answeredID gave to a poll of
 	// answeredEpoch. Any ballot may be the decided one, so later answers do not count.
@@ -57,7 +56,7 @@ func (u *unreportedAddresses) recordChange(change replica.Change) {
 		u.isComplete, u.isLogged = true, u.isLogged && u.answered.IsEmpty()
 		u.answered.Clear()
 	}
-	if u.isComplete && !u.isLogged && u.replica.Supports(replica.FeatureEpochOnlyMessages) {
+	if u.isComplete && !u.isLogged {
 		u.isLogged = true
 		u.emitSet(u.environment.Log.Append)
 	}
@@ -101,7 +100,7 @@ func (u *unreportedAddresses) listSpans() []block.Span {
 
 // listRecords returns the current records of the addresses, or false if an answer must bring the whole ring.
 func (u *unreportedAddresses) listRecords() (records ring.Records, isSufficient bool) {
-	if !u.isComplete || !u.replica.Supports(replica.FeatureEpochOnlyMessages) {
+	if !u.isComplete {
 		return nil, false
 	}
 	for _, span := range u.listSpans() {

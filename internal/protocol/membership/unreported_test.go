@@ -8,7 +8,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
@@ -37,7 +36,6 @@ func TestOnlyTheFirstAnswerUnderAnEpochCountsAsDecided(t *testing.T) {
 
 func TestUpgradedHostAnswersWithItsRingUntilARoundHasDecidedThat(t *testing.T) {
 	h := newMockHost(t)
-	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
 	h.identity.introduceSelf(h.replica.Epoch(1))
 	_, isSufficient := h.unreported.listRecords()
 	require.False(t, isSufficient)
@@ -55,21 +53,10 @@ func TestUpgradedHostAnswersWithItsRingUntilARoundHasDecidedThat(t *testing.T) {
 	}
 }
 
-func TestUnreportedAddressesAreNotLoggedBelowVersion3(t *testing.T) {
-	h := newMockHost(t)
-	h.identity.introduceSelf(h.replica.Epoch(1))
-	h.decideWithOwnAnswer(t)
-	h.writeGrant(t, block.NewSpan(10, 12))
-	for _, entry := range h.entries {
-		require.NotEqual(t, entryUnreported, entry.kind)
-	}
-}
-
 // A crash loses the merge of a completed export, which its recipient then rewrites. No
 // record names the host any more, and the voters may have answered before they stored the export.
 func TestExportThatIsPendingAtARestartStaysUnreported(t *testing.T) {
 	h := newMockHost(t)
-	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
 	h.identity.introduceSelf(h.replica.Epoch(1))
 	h.decideWithOwnAnswer(t)
 	exports := createExportRequest(localID, 102).Writes[0].Exports
@@ -86,7 +73,6 @@ func TestExportThatIsPendingAtARestartStaysUnreported(t *testing.T) {
 // the export, which is no longer pending, so the host's answer must bring that record.
 func TestExportThatIsPendingAtAnAnswerStaysUnreported(t *testing.T) {
 	h := newMockHost(t)
-	require.NoError(t, h.replica.RaiseVersion(replica.Version3))
 	exports := createExportRequest(localID, 102).Writes[0].Exports
 	h.Export(exports, nil)
 	h.identity.introduceSelf(h.replica.Epoch(1))

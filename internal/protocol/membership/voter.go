@@ -113,7 +113,7 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	}
 	v.countEvent("proposal_received")
 	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised, v.identity.getBootToken()})
+	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised, v.identity.BootToken})
 	v.scheduler.recordBallot(message.Ballot)
 	return nil
 }
@@ -128,7 +128,7 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 	if v.unprunedCount += len(request.Writes); 2*v.unprunedCount >= len(v.writes) {
 		v.pruneWrites()
 	}
-	reply := writeAcknowledgement{Header: request.Header, Voter: v.self.Node, Sender: request.Sender.Node, BootToken: v.identity.getBootToken()}
+	reply := writeAcknowledgement{Header: request.Header, Voter: v.self.Node, Sender: request.Sender.Node, BootToken: v.identity.BootToken}
 	for _, write := range request.Writes {
 		if v.storeWrite(storedWrite{request.Header, write}) {
 			reply.Tokens = append(reply.Tokens, write.Token)

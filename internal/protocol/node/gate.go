@@ -15,13 +15,7 @@ const configuredClaimID = "configured"
 
 func (n *Node) startGate() {
 	n.Allocator.SetBoot(n.config.Boot)
-	saveAttributes := func(replica.Change) {
-		if n.Replica.Supports(replica.FeatureAllocationAttributes) {
-			n.Allocator.SaveAttributes()
-		}
-	}
-	saveAttributes(replica.Change{})
-	n.Replica.Subscribe(saveAttributes)
+	n.Allocator.SaveAttributes()
 	n.Allocator.SetPassSync(func(sequence uint64) {
 		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
 	})

@@ -23,12 +23,12 @@ type sharedReserver struct {
 	requested block.Set
 }
 
-// startReserver needs no further answer of the owner to repeat a request, or to set IsShared after a raise of the version.
+// startReserver needs no further answer of the owner to repeat a request.
 func (r *sharedReserver) startReserver(n *Node) {
 	r.node = n
 	n.Gate.SubscribeToScans(r.reservePending)
 	n.Replica.Subscribe(func(change replica.Change) {
-		if (change.Flags != 0 || change.Plan != nil) && !r.pending.IsEmpty() {
+		if change.Plan != nil && !r.pending.IsEmpty() {
 			n.environment.Post(r.reservePending)
 		}
 	})
@@ -48,18 +48,18 @@ func (r *sharedReserver) reservePending() {
 	plan := r.node.Replica.Plan()
 	r.pending.And(&r.node.Gate.ListSharedOffsets().CopyIntersection(block.NewSet(block.NewSpan(0, plan.Size()))).Bitmap)
 	for _, offset := range r.pending.ToArray() {
-		address := plan.ToAddress(offset)
-		reservation := block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true, IsShared: r.node.Replica.Supports(replica.FeatureSharedReservations)}
-		switch existing, isFound := plan.LookupReservation(offset); {
-		case existing.IsShared:
+		if existing, _ := plan.LookupReservation(offset); existing.IsShared {
 			r.pending.Remove(offset)
-		case (!isFound || reservation.IsShared) && r.requested.CheckedAdd(offset):
-			r.requestReservation(offset, reservation)
+		} else if !r.requested.Contains(offset) {
+			r.requestReservation(offset)
 		}
 	}
 }
 
-func (r *sharedReserver) requestReservation(offset block.Offset, reservation block.Reservation) {
+func (r *sharedReserver) requestReservation(offset block.Offset) {
+	r.requested.Add(offset)
+	address := r.node.Replica.Plan().ToAddress(offset)
+	reservation := block.Reservation{Prefix: netip.PrefixFrom(address, address.BitLen()), IsStatic: true, IsShared: true}
 	// A retry must not replace a reservation that an operator has made since.
 	checkShared := func() error {
 		if !r.node.Gate.ListSharedOffsets().Contains(offset) {
@@ -69,7 +69,7 @@ func (r *sharedReserver) requestReservation(offset block.Offset, reservation blo
 	}
 	r.node.Planner.RequestChange(block.Change{Reserved: &reservation}, planning.Options{CheckCanceled: checkShared}, func(err error) {
 		if r.requested.Remove(offset); err == nil {
-			r.node.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", reservation.Prefix.Addr())
+			r.node.environment.Logger.Info("made a static reservation for an address of this host that another host has imported", "address", address)
 		}
 	})
 }

@@ -184,24 +184,22 @@ func BenchmarkLargeChange(b *testing.B) {
 }
 
 // BenchmarkCatchUp heals a fault among 180 hosts with about 80,000 ranges, while 2,000
-// grants a second and a poll each second continue. Version 2 pulls by hash.
+// grants a second and a poll each second continue.
 func BenchmarkCatchUp(b *testing.B) {
 	for _, name := range []string{"site_split", "random_half", "paused_tenth"} {
-		for _, version := range []replica.Version{replica.Version2, replica.Version3} {
-			b.Run(fmt.Sprintf("%s/version=%d", name, version), func(b *testing.B) {
-				for randomSeed := uint64(1); b.Loop(); randomSeed++ {
-					f := startClusterAt(b, version, randomSeed, fleetCIDR, 90, 60, 30)
-					f.fragmentRing(50_000)
-					delay := f.measureHeal(listFaults()[name], 10*time.Second, 2000)
-					for range 8 {
-						f.pickHost().Broadcast(messaging.Site, epochKind, 0)
-						f.runGrants(2000, time.Second)
-					}
-					b.Logf("seed %d: %.2f records pulled per new record, %d kB per host, convergence in %.2f s, %d pulls, %d audits",
-						randomSeed, f.computePullRatio(), int(f.network.Sent.Bytes)/len(f.hosts)/1000, delay.Seconds(), f.countPulls(), f.counters["overlay.audits"])
+		b.Run(name, func(b *testing.B) {
+			for randomSeed := uint64(1); b.Loop(); randomSeed++ {
+				f := startCluster(b, randomSeed, fleetCIDR, 90, 60, 30)
+				f.fragmentRing(50_000)
+				delay := f.measureHeal(listFaults()[name], 10*time.Second, 2000)
+				for range 8 {
+					f.pickHost().Broadcast(messaging.Site, epochKind, 0)
+					f.runGrants(2000, time.Second)
 				}
-			})
-		}
+				b.Logf("seed %d: %.2f records pulled per new record, %d kB per host, convergence in %.2f s, %d pulls, %d audits",
+					randomSeed, f.computePullRatio(), int(f.network.Sent.Bytes)/len(f.hosts)/1000, delay.Seconds(), f.countPulls(), f.counters["overlay.audits"])
+			}
+		})
 	}
 }
 

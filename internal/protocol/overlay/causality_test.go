@@ -44,7 +44,7 @@ func (r *causalityRun) captureSnapshot(sender *host) int {
 func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	r.deliveryCount++
 	expected := r.snapshots[delivered.value]
-	if version := expected.flags.Version(); delivered.kind.NeedsOnlyEpochs(version) {
+	if version := expected.flags.Version(); delivered.kind.NeedsOnlyEpochs() {
 		expected.flags, expected.records = version.Flags(), nil
 	}
 	if (expected.cluster != 0 && receiver.getCluster() == 0) || expected.flags&^receiver.state.Flags() != 0 || !receiver.hasEpochs(expected.epochs) {
@@ -123,7 +123,7 @@ func (r *causalityRun) injectFault(target *host) {
 }
 
 func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
-	r := &causalityRun{fleet: startClusterAt(t, replica.Version1, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
+	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
 	r.handleMessage = r.checkDelivery
 	for _, first := range r.hosts[0].state.Epochs() {
 		r.newestEpochs[first.Domain] = first
@@ -131,7 +131,7 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 	raiseIndex := r.random.IntN(300)
 	for index := range 500 {
 		if first := r.hosts[0]; index >= raiseIndex && !first.loop.IsPaused() {
-			require.NoError(t, first.state.RaiseVersion(replica.Version3))
+			require.NoError(t, first.state.RaiseVersion(replica.Version5))
 		}
 		switch actor, choice := r.pickHost(), r.random.IntN(100); {
 		case actor.loop.IsPaused():

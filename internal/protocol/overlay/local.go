@@ -35,7 +35,7 @@ func (h *localHost) getCluster() replica.ClusterID {
 }
 
 func (h *localHost) recordPeerBoot(remote *hello) {
-	if h.boot.IsConfirmed() || (remote.Boot.IsConfirmed() && remote.MaxVersion.Supports(replica.FeatureProvisionalBoot)) {
+	if h.boot.IsConfirmed() || remote.Boot.IsConfirmed() {
 		delete(h.unconfirmedPeers, remote.Peer.Node)
 		return
 	}

@@ -17,13 +17,13 @@ type preamble struct {
 	Version replica.Version   `cbor:"2,keyasint"`
 	// Plan is nil while it is that of the genesis.
 	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
-	// Closures is nil without replica.FeatureClosures.
+	// Closures is nil until a domain is closed.
 	Closures *epoch.Closures `cbor:"4,keyasint,omitempty"`
 }
 
-// buildPreamble returns the zero value while the cluster lacks replica.FeaturePreamble.
+// buildPreamble returns the zero value while the host has no cluster.
 func buildPreamble(state *replica.Replica) preamble {
-	if !state.Supports(replica.FeaturePreamble) {
+	if state.Genesis() == nil {
 		return preamble{}
 	}
 	result := preamble{Cluster: state.Genesis().Cluster, Version: state.Version(), Closures: state.Closures()}
@@ -40,8 +40,9 @@ func (l *link) storePreamble(state *replica.Replica) error {
 		return nil
 	}
 	l.receivedPreamble = nil
-	if !received.Version.Supports(replica.FeaturePreamble) || received.Version > replica.MaxVersion {
-		return fmt.Errorf("the preamble has cluster version %d, expected %d to %d", received.Version, replica.FeaturePreamble, replica.MaxVersion)
+	// A peer that runs commit 4c224661 may be below replica.MinPeerVersion until it has this host's preamble.
+	if received.Version == 0 || received.Version > replica.MaxVersion {
+		return fmt.Errorf("the preamble has cluster version %d, expected 1 to %d", received.Version, replica.MaxVersion)
 	}
 	if err := state.SetFlags(received.Version.Flags(), l.id); err != nil {
 		return err

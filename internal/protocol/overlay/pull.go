@@ -204,7 +204,7 @@ func (p *puller) needsVectorQuery(target *pull) bool {
 	if target.vectorSession != nil {
 		return !target.vectorSession.isComplete
 	}
-	if !p.state.Supports(replica.FeatureVersionVectors) || target.session != nil || p.state.Ring().HasMoreWritersThan(maxVectorLength) {
+	if target.session != nil || p.state.Ring().HasMoreWritersThan(maxVectorLength) {
 		return false
 	}
 	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Ring().SumVector())

@@ -55,8 +55,6 @@ type pusher struct {
 	replayLinks []*link
 	// changeCount counts all changes of the replica.
 	changeCount uint64
-	// unsentTransfers holds the records that wait for sendOwnTransfers.
-	unsentTransfers ring.Records
 }
 
 // pushState is what one link has been told about the local replica.
@@ -109,7 +107,6 @@ func (p *pusher) handleSummary(l *link, body *summary) error {
 
 func (p *pusher) queueChange(change replica.Change) {
 	p.changeCount++
-	p.pushOwnTransfers(change)
 	var delta *epochUpdate
 	if change.Epoch != nil {
 		delta = p.epochs.recordChange(change)

@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/replica"
 )
 
 const (
@@ -138,7 +137,7 @@ func (r *router) sendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 func (r *router) originateMessage(m *message, body any) {
 	r.sequence++
 	m.Origin, m.Sequence, m.Payload = r.self.Node, r.sequence, codec.Encode(body)
-	if m.Kind.NeedsOnlyEpochs(r.state.Version()) {
+	if m.Kind.NeedsOnlyEpochs() {
 		m.Epochs = r.listEpochNumbers()
 	}
 	if err := m.checkFields(); err != nil {
@@ -158,7 +157,7 @@ func (m *message) checkFields() error {
 		return errors.New("the message has no origin")
 	case m.Scope > messaging.Fleet, m.Scope == 0 && len(m.Targets) != 1, len(m.Targets) > maxTargetCount:
 		return fmt.Errorf("a message of scope %d cannot have %d targets", m.Scope, len(m.Targets))
-	case len(m.Epochs) > 0 && !m.Kind.NeedsOnlyEpochs(replica.MaxVersion):
+	case len(m.Epochs) > 0 && !m.Kind.NeedsOnlyEpochs():
 		return fmt.Errorf("a message of kind %#x cannot name epochs", m.Kind)
 	case len(m.Payload) > messaging.MaxPayloadBytes:
 		return fmt.Errorf("a payload of %d bytes exceeds the limit of %d", len(m.Payload), messaging.MaxPayloadBytes)

@@ -16,7 +16,7 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-// newerValue marks the messages that need replica.Version3.
+// newerValue marks the messages that need replica.Version5.
 const newerValue = 2
 
 func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
@@ -24,10 +24,10 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 	for randomSeed := range uint64(30) {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
 			f := newFleet(t, randomSeed, smallCIDR, 12, 8)
-			f.version = replica.Version1
+			f.version = replica.Version4
 			older := []*host{f.hosts[5], f.hosts[6], f.hosts[15]}
 			for _, current := range older {
-				current.peer.MaxVersion = replica.Version2
+				current.peer.MaxVersion = replica.Version4
 			}
 			f.startHosts(f.hosts...)
 			f.foundCluster(1, f.hosts, f.hosts...)
@@ -35,18 +35,18 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			f.startHosts(f.addHost("b"))
 			for _, current := range f.hosts {
 				current.state.Subscribe(func(change replica.Change) {
-					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version3, "%s merged a record before the raise", current.peer.Name)
+					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version5, "%s merged a record before the raise", current.peer.Name)
 				})
 			}
 			f.handleMessage = func(receiver *host, delivered delivery) {
-				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version3, "%s handled a message before the raise", receiver.peer.Name)
+				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version5, "%s handled a message before the raise", receiver.peer.Name)
 			}
 			author := f.hosts[0]
 			for _, target := range f.hosts {
 				author.Send(target.peer.Node, nonCausalKind, 0)
 			}
 			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
-			require.NoError(t, author.state.RaiseVersion(replica.Version3))
+			require.NoError(t, author.state.RaiseVersion(replica.Version5))
 			for range 50 {
 				f.writeRecords(author, 1)
 				author.Send(f.pickHost().peer.Node, nonCausalKind, newerValue)
@@ -55,7 +55,7 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			}
 			f.runFor(2 * settleTime)
 			for _, current := range older {
-				assert.Equal(t, replica.Version1, current.state.Version())
+				assert.Equal(t, replica.Version4, current.state.Version())
 				assert.Contains(t, current.ExplainProblems(), "upgrade it")
 			}
 			f.killHosts(older...)
@@ -106,7 +106,6 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 	for randomSeed := range uint64(20) {
 		f := startCluster(t, randomSeed, smallCIDR, 12, 8)
 		author := f.hosts[0]
-		require.NoError(t, author.state.RaiseVersion(replica.Version2))
 		f.writeRecords(author, 500)
 		f.startHosts(f.addHost("b"))
 		for revision := range uint32(3) {
@@ -128,12 +127,23 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 
 func TestJoinerStoresAPreambleBeforeTheMessagesThatFollowedIt(t *testing.T) {
 	peer := newScriptedPeerWithoutCluster(t)
-	raised := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version3})
+	raised := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version5})
 	peer.writeFrames(encodeHello(t, func(*hello) {}), raised, emptySummary, causalMessage)
 	require.Zero(t, peer.deliveryCount)
 	// The genesis comes from elsewhere, and the link carries no further frame.
 	peer.storeGenesis(t)
 	peer.runFor(time.Second)
-	require.Equal(t, replica.Version3, peer.overlay.state.Version())
+	require.Equal(t, replica.Version5, peer.overlay.state.Version())
 	require.Equal(t, 1, peer.deliveryCount)
+}
+
+// A peer that runs commit 4c224661 may be at a lower version, and raises its own from this host's preamble.
+func TestJoinerOfAClusterBelowVersion4HasVersion4(t *testing.T) {
+	peer := newScriptedPeerWithoutCluster(t)
+	lower := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version2})
+	peer.writeFrames(encodeHello(t, func(h *hello) { h.MinVersion = replica.Version2 }), lower, emptySummary)
+	peer.storeGenesis(t)
+	peer.runFor(time.Second)
+	require.False(t, peer.isClosed)
+	require.Equal(t, replica.Version4, peer.overlay.state.Version())
 }

@@ -82,7 +82,7 @@ type hello struct {
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
-	// CoveringPrefix contains every block of Cluster. Older daemons omit it.
+	// CoveringPrefix contains every block of Cluster.
 	CoveringPrefix netip.Prefix `cbor:"23,keyasint,omitzero"`
 }
 

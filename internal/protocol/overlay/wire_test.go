@@ -86,7 +86,7 @@ func (p *scriptedPeer) runFor(duration time.Duration) { runScheduler(&p.schedule
 
 func encodeHello(t testing.TB, modify func(*hello)) []byte {
 	body := hello{
-		MinVersion: replica.Version1, MaxVersion: replica.MaxVersion, Purpose: purposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
+		MinVersion: replica.MinPeerVersion, MaxVersion: replica.MaxVersion, Purpose: purposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
 		Peer: messaging.Peer{Node: remoteNode, Name: "remote", Site: "a", Endpoint: "remote:7946", MaxVersion: replica.MaxVersion},
 	}
 	modify(&body)
@@ -122,8 +122,9 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("unknown frame type 200", valid, []byte{200}),
 		script("the cluster version is 9", encodeHello(t, func(h *hello) { h.MinVersion, h.MaxVersion = 9, 9 })),
 		script("supports only cluster version 1", encodeHello(t, func(h *hello) { h.Peer.MaxVersion = 0 })),
+		script("supports only cluster version 3", encodeHello(t, func(h *hello) { h.Peer.MaxVersion = replica.Version3 })),
 		script("the preamble has cluster version 9", valid, encodeFrame(framePreamble, preamble{Cluster: 1, Version: 9})),
-		script("cluster 0000000000000002", valid, encodeFrame(framePreamble, preamble{Cluster: 2, Version: replica.Version2})),
+		script("cluster 0000000000000002", valid, encodeFrame(framePreamble, preamble{Cluster: 2, Version: replica.Version4})),
 		script("no node ID", encodeHello(t, func(h *hello) { h.Peer.Node = 0 })),
 		script("unknown link purpose", encodeHello(t, func(h *hello) { h.Purpose = 99 })),
 		script("--cidr", encodeHello(t, func(h *hello) { h.Block = block.Block{} })),

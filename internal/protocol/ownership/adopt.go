@@ -139,7 +139,7 @@ func (o *Ownership) revokeSpan(span block.Span) {
 // over, which selects the domain that decides the address plan.
 func (o *Ownership) poolNetworkAddress() {
 	span := block.NewSpan(epoch.NetworkOffset, epoch.NetworkOffset+1)
-	if o.state.Plan().Domain != 0 || !o.state.Supports(replica.FeatureAddressPlan) || !o.adopted.Contains(span.First) || !o.mayWrite() {
+	if o.state.Plan().Domain != 0 || !o.adopted.Contains(span.First) || !o.mayWrite() {
 		return
 	}
 	if register := o.state.Ring().Lookup(span.First); !o.isLocked(register) && o.relinquishSpan(span) {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 )
@@ -26,7 +25,6 @@ func TestOnlyAClaimInAnOwnTakeoverIsPublished(t *testing.T) {
 func TestVectorCoversNeitherAPendingExportNorTheRecordsOfAStaleHost(t *testing.T) {
 	for _, staleReason := range []string{"", "restored"} {
 		f := newFixture(t)
-		require.NoError(t, f.state.RaiseVersion(replica.Version3))
 		f.receiveGossip(newTakeover(10, 30, 1, selfID))
 		f.transferSpan(10, 12, ownership.Recipient{ID: remoteID})
 		grants, exports := *f.transferSpan(20, 22, ownership.Recipient{ID: peerID}), f.member.exports
@@ -37,15 +35,6 @@ func TestVectorCoversNeitherAPendingExportNorTheRecordsOfAStaleHost(t *testing.T
 		require.Equal(t, staleReason == "", f.state.Ring().GetCoveredPosition(grants[0].GetWriter()) == grants[0].Sequence)
 		require.Equal(t, staleReason == "", f.CanReceive())
 	}
-}
-
-func TestSuspendedHostReceivesSpaceOnlyFromVersion3(t *testing.T) {
-	f := newFixture(t)
-	require.True(t, f.CanReceive())
-	f.member.isSuspended = true
-	require.False(t, f.CanReceive())
-	require.NoError(t, f.state.RaiseVersion(replica.Version3))
-	require.True(t, f.CanReceive())
 }
 
 func TestEligibleHostOfAnotherDomainNeedsAnExport(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
@@ -26,12 +25,6 @@ func (o *Ownership) isRecipientEligible(recipient Recipient) bool {
 		recipient.EligibleEpoch = 0
 	}
 	return newest.IsEligible(recipient.ID, recipient.EligibleEpoch)
-}
-
-// mayExportTo is the rule that an export stays inside its domain only once every
-// daemon can tell it from a grant. An older voter would reject it for good.
-func (o *Ownership) mayExportTo(domain hostid.Domain) bool {
-	return domain != o.self.Domain || o.state.Supports(replica.FeatureLocalExports)
 }
 
 // mayAdopt is the rule that a grant is adopted only if its author is eligible

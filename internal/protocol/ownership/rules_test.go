@@ -8,7 +8,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 )
@@ -95,14 +94,9 @@ func TestGrantsToReadmittedRecipient(t *testing.T) {
 	require.Len(t, *f.transferSpan(10, 15, ownership.Recipient{ID: thirdID, EligibleEpoch: 5}), 1)
 }
 
-func TestExportsToSuspendedHostFromVersion3(t *testing.T) {
+func TestExportsToSuspendedHost(t *testing.T) {
 	f, suspended := newFixture(t), ownership.Recipient{ID: thirdID, EligibleEpoch: 4}
 	f.receiveGossip(newTakeover(10, 20, 1, selfID))
-	require.NoError(t, f.state.RaiseVersion(replica.Version2))
-	f.transferSpan(10, 15, suspended)
-	f.requireAdopted(10, 20)
-
-	require.NoError(t, f.state.RaiseVersion(replica.Version3))
 	require.Empty(t, *f.transferSpan(10, 15, suspended), "the record must wait for its quorum write")
 	require.Equal(t, selfID, f.state.Ring().Lookup(10).Owner)
 	require.Equal(t, ring.Export, f.member.exports[0].Kind())
@@ -115,8 +109,6 @@ func TestExportsToSuspendedHostFromVersion3(t *testing.T) {
 func TestSuspendedHostAdoptsExportOfSuspendedAuthor(t *testing.T) {
 	f := newFixture(t)
 	f.member.isSuspended = true
-	require.False(t, f.CanReceive())
-	require.NoError(t, f.state.RaiseVersion(replica.Version3))
 	require.True(t, f.CanReceive())
 	export := newRecord(10, 20, 1, 1, selfID, thirdID)
 	export.AuthorEpoch = 0

@@ -24,9 +24,7 @@ func (o *Ownership) DescribeSelf() (Recipient, bool) {
 }
 
 // CanReceive reports whether the host may ask for space. A suspended host gets it by export.
-func (o *Ownership) CanReceive() bool {
-	return o.mayWrite() && (o.member.IsEligible() || o.mayExportTo(o.self.Domain))
-}
+func (o *Ownership) CanReceive() bool { return o.mayWrite() }
 
 // NeedsExport reports whether a transfer to recipient needs a quorum write, because
 // no epoch would link the two hosts.
@@ -44,7 +42,7 @@ func (o *Ownership) CanTransferTo(recipient Recipient) bool {
 		return true
 	}
 	// An export to a dead host is safe, but its range is unusable until a takeover.
-	return o.mayExportTo(newest.Domain) && !newest.IsFencedOrRetired(recipient.ID) && !o.state.IsClosed(newest.Domain)
+	return !newest.IsFencedOrRetired(recipient.ID) && !o.state.IsClosed(newest.Domain)
 }
 
 // Transfer grants or exports the disjoint spans to recipient, and returns the

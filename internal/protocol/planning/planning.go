@@ -45,7 +45,7 @@ type proposal struct {
 
 // Options modifies one call of RequestChange.
 type Options struct {
-	// NeedsRevision makes the request wait for a revision of its own, from replica.FeatureRequestTokens.
+	// NeedsRevision makes the request wait for a revision of its own.
 	// No request that had ended before the call can then take effect after its success.
 	NeedsRevision bool
 	// CheckCanceled, if not nil, precedes each proposal. Its error ends the request.
@@ -110,7 +110,7 @@ func (p *Planner) RequestChange(change block.Change, options Options, done func(
 		return
 	}
 	added := &request{change: change, checkCanceled: options.CheckCanceled, deadline: p.environment.Now() + ChangeTimeout, done: done}
-	if options.NeedsRevision && p.state.Supports(replica.FeatureRequestTokens) {
+	if options.NeedsRevision {
 		added.token = p.environment.Random.Uint64() | 1
 	}
 	added.retry = env.NewTask(p.environment, func() { p.continueRequest(added) })
@@ -169,11 +169,7 @@ func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 		return p.state.Plan(), nil
 	}
 	next, err := p.state.Plan().Apply(change)
-	switch {
-	case err != nil || next == p.state.Plan():
-	case !p.state.Supports(replica.FeatureAddressPlan):
-		err = api.NewRefusal(api.InvalidRequest, advice.CauseVersionTooLow, "a change needs cluster version %d; raise the version first", replica.FeatureAddressPlan)
-	default:
+	if err == nil && next != p.state.Plan() {
 		err = p.checkEndpoints(next)
 	}
 	if err != nil {

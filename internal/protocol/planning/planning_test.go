@@ -19,7 +19,7 @@ const (
 	unconfirmedBySiteB = `has confirmed it: "b"`
 )
 
-// startSites returns a cluster in which site a, the largest, decides the plan if it is founded at version 2.
+// startSites returns a cluster in which site a, the largest, decides the plan.
 func startSites(t *testing.T, version replica.Version) (cluster *simulator.Cluster, a, b []*simulator.Host) {
 	cluster = simulator.NewForTest(t, simulator.Options{CIDR: "10.32.0.0/27", FoundingVersion: version})
 	a, b = cluster.AddHosts("a", 4), cluster.AddHosts("b", 3)
@@ -75,12 +75,9 @@ func TestConcurrentChangesAllTakeEffect(t *testing.T) {
 }
 
 func TestUpgradedClusterSelectsOneDecidingSite(t *testing.T) {
-	cluster, a, b := startSites(t, replica.Version1)
-	require.ErrorContains(t, a[0].AddBlock("10.8.0.0/26").Wait().Err, "needs cluster version 2")
+	cluster, a, b := startSites(t, replica.Version4)
 	cluster.Partition(a, b)
-	for _, host := range []*simulator.Host{a[0], b[0]} {
-		require.NoError(t, host.ForceVersion().Wait().Err)
-	}
+	cluster.MigrateFrom(replica.Version1)
 	// The crash makes site b run a round, which must not select it.
 	b[2].Crash()
 	cluster.RunFor(10 * time.Second)

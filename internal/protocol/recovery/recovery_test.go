@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -98,12 +97,11 @@ func TestRecoverClosesNothingThatTheInventoryStillHas(t *testing.T) {
 	require.Zero(t, cluster.SumCounters()["recovery.closures_added"])
 }
 
-func TestRecoverNeedsClusterVersion3(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version1, replica.Version2} {
-		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: version}, 3, 3)
+func TestRecoverAfterTheMigrationOfAnEarlierVersion(t *testing.T) {
+	for _, version := range []replica.Version{replica.Version1, replica.Version2, replica.Version3} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 3, 3)
 		simulator.DestroyHosts(sites[0]...)
-		require.Equal(t, advice.CauseRecoveryVersion, api.ConvertError(sites[1][0].Recover().Wait().Err).Cause)
-		require.NoError(t, sites[1][0].ForceVersion().Wait().Err)
+		cluster.MigrateFrom(version)
 		requireAllSpace(t, cluster, sites[1][0])
 		require.NoError(t, sites[1][0].AddBlock("10.48.0.0/28").Wait().Err)
 	}

@@ -30,19 +30,15 @@ func TestSmallCIDRsFillOnlyTheRequiredCount(t *testing.T) {
 	}
 }
 
-func TestReportsAreCompatibleWithVersion2(t *testing.T) {
-	type version2Report struct {
-		Counts []int `cbor:"2,keyasint"`
-	}
+// Commit 4c224661 decodes the counts as an array of 8 elements.
+func TestCountsKeepTheirEncodingAndStandForContiguousSpace(t *testing.T) {
 	sent := inventory{Domain: 7, HostCount: 1, HeldCount: 10, FreeCount: 120, AvailableCount: 110}
 	sent.Spare, sent.Ready = classCounts{100, 2}, classCounts{40}
-	var older version2Report
-	require.NoError(t, codec.Decode(codec.Encode(newReport(scopeHost, sent)), &older))
-	require.Equal(t, []int{7, 1, 10, 120, 110, 100, 40, 100}, older.Counts)
+	var encoded []int
+	require.NoError(t, codec.Decode(codec.Encode(sent.encodeCounts()), &encoded))
+	require.Equal(t, []int{7, 1, 10, 120, 110, 100, 40, 0}, encoded)
 
-	var received report
-	require.NoError(t, codec.Decode(codec.Encode(older), &received))
-	decoded, err := decodeInventory(received.Counts, received.Classes)
+	decoded, err := decodeInventory(sent.encodeCounts(), sizeClasses{})
 	require.NoError(t, err)
 	require.Equal(t, classCounts{100, 100, 100, 96, 96, 96, 64}, decoded.Spare)
 }

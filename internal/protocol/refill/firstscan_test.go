@@ -9,7 +9,6 @@ import (
 
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -41,13 +40,15 @@ func TestIdleHostCollectsNoSpaceDuringASlowFirstScan(t *testing.T) {
 }
 
 func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version3, replica.MaxVersion} {
-		requireIdleHostCollectsNoSpace(t, version)
-	}
+	requireIdleHostCollectsNoSpace(t, replica.Version3)
+	requireIdleHostCollectsNoSpace(t, replica.Version4)
 }
 
-func requireIdleHostCollectsNoSpace(t *testing.T, version replica.Version) {
-	cluster, restarted := startClusterWithCrashedHost(t, version)
+func requireIdleHostCollectsNoSpace(t *testing.T, storedVersion replica.Version) {
+	cluster, restarted := startClusterWithCrashedHost(t, replica.Version4)
+	if storedVersion < replica.Version4 {
+		cluster.MigrateFrom(storedVersion)
+	}
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
@@ -79,18 +80,11 @@ func TestStartsCollectNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 	require.NoError(t, checkStartsDuringASlowSearch(t, replica.MaxVersion))
 }
 
-func TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4(t *testing.T) {
-	knownbug.ExpectFailure(t, "N340", checkStartsDuringASlowSearch(t, replica.Version3))
-}
-
 func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {
-	for _, test := range []struct {
-		version   replica.Version
-		hasPassed bool
-	}{{replica.Version3, false}, {replica.MaxVersion, false}, {replica.MaxVersion, true}} {
-		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: test.version}, 3)
+	for _, hasPassed := range []bool{false, true} {
+		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 3)
 		host := cluster.Hosts[0]
-		host.Kernel.IsSearchPending = !test.hasPassed
+		host.Kernel.IsSearchPending = !hasPassed
 		offset := host.Allocate("web").Wait().Result
 		require.NoError(t, host.Release("web").Wait().Err)
 		cluster.RunFor(5 * time.Second)

@@ -29,14 +29,14 @@ type sizeClasses struct {
 }
 
 // inventoryCounts is the encoding of an inventory. The array cannot grow, so the
-// sizeClasses have a key of their own in each message, which older daemons omit.
+// sizeClasses have a key of their own in each message but the site totals.
 type inventoryCounts struct {
 	_                                      struct{} `cbor:",toarray"`
 	Domain                                 hostid.Domain
 	HostCount, HeldCount, FreeCount        int
 	AvailableCount, SpareCount, ReadyCount int
-	// LargestSpareCount repeats SpareCount. Only daemons of replica.Version2 read it.
-	LargestSpareCount int
+	// Unused keeps the array at the length that commit 4c224661 decodes.
+	Unused int
 }
 
 // maxInventoryCount keeps sums of the counts in messages from overflowing.
@@ -45,7 +45,7 @@ const maxInventoryCount = 1 << 40
 func (i inventory) encodeCounts() inventoryCounts {
 	return inventoryCounts{
 		Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount,
-		AvailableCount: i.AvailableCount, SpareCount: i.Spare[0], ReadyCount: i.Ready[0], LargestSpareCount: i.Spare[0],
+		AvailableCount: i.AvailableCount, SpareCount: i.Spare[0], ReadyCount: i.Ready[0],
 	}
 }
 

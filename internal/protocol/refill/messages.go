@@ -146,7 +146,6 @@ func (r *Refill) registerHandlers(self hostid.Node) {
 	router := messageRouter{r.host.Network, self, r.Timeouts}
 	registerHandler(router, messaging.KindSpaceRequest, r.donor.handleSpaceRequest)
 	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.handleSpaceReply)
-	r.registerSubnetHandlers()
 	registerHandler(router, messaging.KindSearch, r.search.flood.handleQuery)
 	registerHandler(router, messaging.KindOffer, r.search.flood.handleOffer)
 	registerHandler(router, messaging.KindOfferList, r.search.flood.handleOfferList)

@@ -128,10 +128,10 @@ func (s *search) sendRequest(node hostid.Node, request spaceRequest, handle func
 		s.storeOffer(answer.remaining)
 		return handle(answer)
 	})
-	if kind, body := encodeRequest(request, s.host.State.Version()); node == 0 {
-		s.host.Network.Broadcast(messaging.Fleet, kind, body)
+	if node == 0 {
+		s.host.Network.Broadcast(messaging.Fleet, messaging.KindSpaceRequest, request)
 	} else {
-		s.host.Network.Send(node, kind, body)
+		s.host.Network.Send(node, messaging.KindSpaceRequest, request)
 	}
 }
 

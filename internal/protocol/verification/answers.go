@@ -9,10 +9,9 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 )
 
-// From cluster version 4, a witness counts only once it has answered a request. The answer is
+// A witness counts only once it has answered a request. The answer is
 // causal, so its receiver has the replica of every voter whose replica the witness had.
 
 const (
@@ -50,11 +49,9 @@ func (v *Verifier) ConnectNetwork(network messaging.Network, counts ChangeCounts
 	messaging.Register(network, messaging.KindWitnessAnswer, v.handleAnswer)
 }
 
-func (v *Verifier) needsAnswers() bool { return v.state.Supports(replica.FeatureChangeCounts) }
-
 // requestAnswers repeats its requests, because an unconfirmed witness may reach more voters or get confirmed.
 func (v *Verifier) requestAnswers() {
-	if v.progress.Phase == Confirmed || !v.needsAnswers() {
+	if v.progress.Phase == Confirmed {
 		return
 	}
 	hasQuorum := v.hasVoterQuorum()

@@ -87,7 +87,7 @@ func (d *Deferral) Start() {
 // BeginIfNeeded runs when a rebooted host with the identity self is confirmed, before its site admits it again.
 func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	newest := d.state.Epoch(self.Domain)
-	if !d.state.Supports(replica.FeatureDeferredSpace) || newest == nil {
+	if newest == nil {
 		return
 	}
 	blockers, spans := newest.ListLinkedSuspended(self), d.stored.Spans

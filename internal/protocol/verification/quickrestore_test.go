@@ -26,7 +26,7 @@ func cutPowerAfterTransfer(t *testing.T, donor, recipient *simulator.Host) (imag
 }
 
 func TestImageThatLacksATransferIsStaleBeforeGossipHasSpreadIt(t *testing.T) {
-	for _, version := range []replica.Version{replica.Version1, replica.Version3, replica.MaxVersion} {
+	for _, version := range []replica.Version{replica.Version4, replica.MaxVersion} {
 		for name, siteSizes := range map[string][]int{"grant": {12}, "export": {9, 3}} {
 			t.Run(fmt.Sprintf("%s at version %d", name, version), func(t *testing.T) {
 				t.Parallel()

@@ -142,18 +142,18 @@ func TestAllocationsWithoutAConfirmationDoNotHideAnOldImage(t *testing.T) {
 }
 
 func TestImageFromBeforeClusterVersion4IsStale(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version3}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 5)
 	restored, absent := sites[0][3], sites[0][4]
 	absent.CutPower()
 	cluster.RunFor(time.Minute)
-	image := copyBeforeAllocations(t, cluster, restored)
-	require.NoError(t, sites[0][0].RaiseVersion().Wait().Err)
-	cluster.RunFor(time.Second)
+	image := simulator.DowngradeImage(copyBeforeAllocations(t, cluster, restored), replica.Version3)
+	cluster.MigrateFrom(replica.Version3)
+	cluster.RunFor(10 * time.Second)
 	restored.RestoreDisk(image)
 	requireStaleBeforeServing(t, cluster, restored)
 
 	rebootAfterLongDowntime(absent)
-	require.True(t, cluster.RunUntil(verification.PeerTimeout, absent.IsServing), "a host that missed the raise has a current disk")
+	require.True(t, cluster.RunUntil(verification.PeerTimeout, absent.IsServing), "a host that migrates later has a current disk")
 }
 
 // The simulator reports a violation if a host sets an intact disk aside.
@@ -322,15 +322,4 @@ func TestDeadMembersDoNotBlockASiteWhoseHostsHaveStoppedOneByOne(t *testing.T) {
 			require.NoError(t, host.AllocateNext().Wait().Err, "%s beside %d dead hosts", host, deadCount)
 		}
 	}
-}
-
-func TestRebootBeforeTheRaiseDelaysNoReclaim(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version3}, 3)
-	hosts := sites[0]
-	hosts[1].Reboot()
-	cluster.RunFor(time.Minute)
-	require.NoError(t, hosts[0].RaiseVersion().Wait().Err)
-	cluster.RunFor(time.Minute)
-	require.NoError(t, hosts[0].Reclaim(true, simulator.DestroyHosts(hosts[2])...).Wait().Err)
-	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }

@@ -150,10 +150,6 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
 }
 
-func TestForgottenExportCausesNoDuplicateBelowVersion4(t *testing.T) {
-	knownbug.ExpectFailure(t, "K32", forgetPendingExport(t, replica.Version3))
-}
-
 func TestForgottenExportCausesNoDuplicateAfterABootOfOneSecond(t *testing.T) {
 	require.NoError(t, forgetPendingExport(t, replica.MaxVersion))
 }

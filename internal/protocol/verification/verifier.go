@@ -209,7 +209,7 @@ func (v *Verifier) ExplainPhase() string {
 		return ErrPending.Error()
 	case v.awaitsProbe():
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
-	case v.needsAnswers() && len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
+	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
 	case v.progress.Phase == Blocked:
 		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and returns no address until a peer confirms its state", MaxDowntime)

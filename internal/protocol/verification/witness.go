@@ -50,7 +50,7 @@ func (v *Verifier) recordLink(node hostid.Node) {
 // that is still joining may not have the whole ring yet.
 func (v *Verifier) isWitnessed() bool {
 	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool {
-		return (v.needsAnswers() && !known.hasAnswered) || !v.isAdmitted(known.node)
+		return !known.hasAnswered || !v.isAdmitted(known.node)
 	})
 	switch otherSites := v.collectOtherMemberSites(); {
 	case len(members) > 0:
@@ -68,9 +68,6 @@ func (v *Verifier) isWitnessed() bool {
 // hasNewestCount reports whether the witnesses have the last change count that the host sent before its boot.
 // Only its former neighbors have it until their links have failed, and only a transfer's recipient may know of that transfer.
 func (v *Verifier) hasNewestCount() bool {
-	if !v.needsAnswers() {
-		return true
-	}
 	return len(v.overlay.ListAdjacentNodes()) == 0 || v.isDue(v.loopStartedAt-v.progress.Uptime+RelayTimeout-v.environment.Now())
 }
 
@@ -111,7 +108,7 @@ func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
 // A seed that is no member may belong to a site that their disks lack. A running host that had a link gets time for another.
 func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
-	if v.needsAnswers() && !v.hasVoterQuorum() {
+	if !v.hasVoterQuorum() {
 		return false
 	}
 	timeout := WitnessTimeout

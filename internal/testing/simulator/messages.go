@@ -90,7 +90,7 @@ func (i *interceptor) recordMessage(destination any, kind messaging.Kind, body a
 	index := len(c.messages)
 	_, isUnicast := destination.(hostid.Node)
 	sent := sentMessage{from: i.host, bodyType: reflect.Indirect(reflect.ValueOf(body)).Type(), isFlood: !isUnicast}
-	if local := i.host.Node.Replica; kind.NeedsOnlyEpochs(local.Version()) {
+	if local := i.host.Node.Replica; kind.NeedsOnlyEpochs() {
 		sent.state = &replicaState{hasGenesis: true, flags: local.Version().Flags(), epochs: local.Epochs()}
 	} else if kind.IsCausal() {
 		sent.state = i.host.captureState()

@@ -5,7 +5,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 )
 
 // reservationCommand is one `reserve` or `unreserve`.
@@ -22,11 +21,11 @@ type reservationCommand struct {
 // trackReservationCommand returns the function that replies to call. It omits a
 // reservation of a single address, which a daemon may also make by itself.
 func (h *Host) trackReservationCommand(change block.Change, call *Call[api.PlanChangeResult]) func(api.PlanChangeResult, error) {
-	added, state := &reservationCommand{change: change, prefix: change.Unreserved, call: call}, h.Node.Replica
+	added := &reservationCommand{change: change, prefix: change.Unreserved, call: call}
 	if change.Reserved != nil {
 		added.prefix = change.Reserved.Prefix
 	}
-	added.mayBeUndone = !added.prefix.IsValid() || added.prefix.IsSingleIP() || !state.Supports(replica.FeatureRequestTokens)
+	added.mayBeUndone = !added.prefix.IsValid() || added.prefix.IsSingleIP()
 	for _, earlier := range h.cluster.reservationCommands {
 		if earlier.prefix.Overlaps(added.prefix) {
 			earlier.mayBeUndone, added.mayBeUndone = true, added.mayBeUndone || earlier.call.IsRunning()
@@ -35,7 +34,7 @@ func (h *Host) trackReservationCommand(change block.Change, call *Call[api.PlanC
 	h.cluster.reservationCommands = append(h.cluster.reservationCommands, added)
 	return func(result api.PlanChangeResult, err error) {
 		if err == nil {
-			added.confirmedPlan = state.Plan()
+			added.confirmedPlan = h.Node.Replica.Plan()
 		}
 		call.sendDurableReply(result, err)
 	}

@@ -12,7 +12,7 @@
 //	              or 0 followed by domain, epoch and node
 //	author epoch  if hasExplicitEpoch
 //
-// From cluster version 3, a second list has one number for each record: twice its
+// If any record is numbered, a second list has one number for each record: twice its
 // sequence, plus 1 if that is also its writer's entry in the version vector. The
 // other entries follow, each as an author and a position. Each number and position is
 // doubled again, plus 1 if its incarnation follows in 4 bytes. Otherwise that is the

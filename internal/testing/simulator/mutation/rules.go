@@ -75,8 +75,6 @@ var Mutations = []Mutation{
 		returnEarly("protocol/ownership/rules.go", "isRecipientEligible(recipient Recipient) bool", "true")),
 	removeRule("unrecorded-export-to-suspended-host",
 		Edit{"protocol/ownership/write.go", "case isExport:", "case recipient.ID.Domain != o.self.Domain:"}),
-	removeTestedRule("export-inside-domain-before-version-3", Test{"internal/protocol/ownership", "TestExportsToSuspendedHostFromVersion3"},
-		returnEarly("protocol/ownership/rules.go", "mayExportTo(domain hostid.Domain) bool", "true")),
 	removeRule("no-blockers",
 		returnEarly("core/epoch/member.go", "Overlaps(other Interval) bool", "false")),
 	removeRule("intervals-exclude-ends",

@@ -23,7 +23,7 @@ var planMutations = []Mutation{
 	removeTestedRule("unreserve-frees-unmarked-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnUnreserveBelow"},
 		Edit{"protocol/audit/inspection.go", "|| mayBeShared)", "|| (false && mayBeShared))"}),
 	removeTestedRule("raise-does-not-mark-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGatewayIsRefusedJustAfter"},
-		Edit{"protocol/node/sharedreserver.go", "change.Flags != 0 ||", ""}, Edit{"protocol/node/sharedreserver.go", "n.Gate.SubscribeToScans(r.reservePending)", ""}),
+		Edit{"protocol/node/sharedreserver.go", "change.Plan != nil &&", "false &&"}, Edit{"protocol/node/sharedreserver.go", "n.Gate.SubscribeToScans(r.reservePending)", ""}),
 	removeTestedRule("static-reservation-hides-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGatewayIsRefusedInside"},
 		Edit{"core/block/plan.go", "offset); isNested {", "offset); false && isNested {"}),
 	removeTestedRule("import-finishes-without-gateway", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFinishAfter"},

@@ -42,7 +42,7 @@ func (d *transferDriver) passSpan(span block.Span, chain ...*host) {
 // One voter holds an export that the image lacks. The site has no quorum until the restored host is confirmed.
 // From cluster version 4, that voter would prove the image stale.
 func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
-	runAtVersion(t, replica.Version3, 3, 3, func(d *transferDriver) {
+	runAtVersion(t, replica.Version4, 3, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
 		image := restored.Disk.CopyImage()
 		d.a[2].CutPower()
@@ -67,7 +67,7 @@ func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
 
 // The round that omits the export changes no row, so only that omission causes the round after which it expires.
 func TestLostExportExpiresInAnIdleSite(t *testing.T) {
-	runAtVersion(t, replica.Version3, 4, 3, func(d *transferDriver) {
+	runAtVersion(t, replica.Version4, 4, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
 		image := restored.Disk.CopyImage()
 		d.shouldDrop = func(message *simulator.Message) bool {
@@ -90,7 +90,7 @@ func TestLostExportExpiresInAnIdleSite(t *testing.T) {
 // A crash loses the donor's merge of a completed export, which only its recipient has. Below
 // cluster version 3, no barrier follows that merge.
 func TestRoundDecidesAnExportThatIsPendingAgainAfterACrash(t *testing.T) {
-	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}
 		d.bootstrapSites(4, 4)
 		donor, recipient, span := d.a[3], d.b[3], selectSpan(d.a[3], 0)

@@ -170,7 +170,7 @@ func TestOnlyASharedGatewayIsReserved(t *testing.T) {
 
 func TestSharedGatewayStaysUnusedAfterAnUnreserveBelowVersion4(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])

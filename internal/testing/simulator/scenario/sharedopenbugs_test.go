@@ -26,7 +26,7 @@ func TestUnreserveOfANestedReservationIsIdempotentOnAnotherHost(t *testing.T) {
 
 func TestUnreserveOnAnOlderDaemonDoesNotFreeASharedGateway(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
@@ -74,7 +74,7 @@ func TestReleasedSharedGatewayDoesNotBlockRecover(t *testing.T) {
 
 func TestSharedGatewayReleasedAtClusterVersion1DoesNotBlockRecover(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version1
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		err := s.recoverSiteOfGatewayOwner()
 		knownbug.ExpectFailure(t, "N292", err)

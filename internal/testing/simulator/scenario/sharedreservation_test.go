@@ -73,7 +73,7 @@ func TestVirtualIPThatTwoHostsHadCanBeRequestedAfterwards(t *testing.T) {
 
 func TestOwnerOfASharedGatewayLeavesBelowClusterVersion4(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
@@ -152,7 +152,7 @@ func TestSharedGatewayStaysUnusedIfUnreservePrecedesItsRelease(t *testing.T) {
 
 func TestRequestForASharedGatewayIsRefusedJustAfterTheRaise(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
@@ -166,7 +166,7 @@ func TestRequestForASharedGatewayIsRefusedJustAfterTheRaise(t *testing.T) {
 
 func TestOwnerOfAGatewayThatWasReleasedBeforeTheRaiseLeaves(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
@@ -204,7 +204,7 @@ func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T)
 
 func TestUnreserveAroundASharedGatewayIsRefusedBelowVersion4(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion = replica.Version3
+	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
 		hosts := s.startMigratedHosts()
 		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
@@ -393,7 +393,7 @@ func TestSharedGatewayWhoseClaimHasNoAnswerDoesNotBlockRecover(t *testing.T) {
 
 func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testing.T) {
 	options := smallBlock
-	options.FoundingVersion, options.IsMigrated = replica.Version3, true
+	options.FoundingVersion, options.IsMigrated = replica.Version4, true
 	runScript(t, options, func(s *script) {
 		surviving, lost := s.AddHosts("a", 3), s.AddHosts("b", 3)
 		s.Bootstrap()

@@ -28,7 +28,7 @@ func TestVectorDoesNotPassAPendingExport(t *testing.T) {
 
 // All records from before cluster version 3 share one position, which an old disk must not declare complete.
 func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
-	runScript(t, simulator.Options{FoundingVersion: replica.Version2}, func(s *script) {
+	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}
 		d.bootstrapSites(4, 0)
 		restored := d.a[3]
@@ -36,7 +36,7 @@ func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
 		d.RunFor(settleTime)
 		image := restored.Disk.CopyImage()
 		d.True(d.transferSpan(restored, d.a[0], selectSpan(restored, 3)))
-		d.a[0].RunOnLoop("raise", func() { d.NoError(d.a[0].Node.Replica.RaiseVersion(replica.Version3)) })
+		d.a[0].RunOnLoop("raise", func() { d.NoError(d.a[0].Node.Replica.RaiseVersion(replica.Version4)) })
 		d.RunFor(settleTime)
 		restored.RestoreDisk(image)
 		d.RunFor(settleTime)

@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -55,10 +54,6 @@ func (r *run) needsRecovery(host *simulator.Host) bool {
 
 // startRecovery runs recover with a true inventory, which is safe at any time and on any host.
 func (r *run) startRecovery(host *simulator.Host, timeout time.Duration) {
-	if host.IsRunning() && !host.Node.Replica.Supports(replica.FeatureClosures) {
-		host.ForceVersion()
-		return
-	}
 	listMachines := drawChoice(r.Random, r.ListMachines, r.ListMachinesWithIdentities)
 	host.RecoverWith(simulator.RecoverOptions{ListMachines: listMachines, IsForced: r.Random.IntN(2) == 0, Timeout: timeout})
 }

@@ -3,7 +3,6 @@ package schedule
 import (
 	"time"
 
-	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -23,10 +22,7 @@ func (r *run) shareGateway() {
 		sharer.Kernel.HostAddresses.Add(call.Result)
 	}
 	r.RunFor(reservationTimeout)
-	// Below that version, a request can name the address.
-	if importer.Node.Replica.Supports(replica.FeatureSharedReservations) {
-		r.SharedGateways.Add(call.Result)
-	}
+	r.SharedGateways.Add(call.Result)
 }
 
 func (r *run) claimSharedGateways() {
