@@ -68,9 +68,6 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
 		return nil, err
 	}
-	if err := config.removeOutdatedBoots(); err != nil {
-		return nil, err
-	}
 	if err := d.replaceInstance(); err != nil {
 		return nil, err
 	}
@@ -181,10 +178,6 @@ func (d *Daemon) replaceInstance() error {
 	var route seedRoute
 	if previous := d.current.Load(); previous != nil {
 		route = previous.nextSeedRoute
-		// A request that still runs on previous would update the file after the next instance has read it.
-		if err := os.RemoveAll(d.config.getSavedBootsPath()); err != nil {
-			return err
-		}
 	}
 	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys, route)
 	if err == nil {
@@ -230,11 +223,7 @@ func (d *Daemon) startServers() error {
 // the next start join as a new host.
 func (d *Daemon) shutDown(archiveReason string) error {
 	d.stopAllServers()
-	current := d.current.Load()
-	if current.lifetime.Err() == nil {
-		defer current.saveBoots()
-	}
-	return current.shutDown(archiveReason)
+	return d.current.Load().shutDown(archiveReason)
 }
 
 func (d *Daemon) stopAllServers() {

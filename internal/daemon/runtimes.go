@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -59,7 +58,7 @@ func (i *instance) startRuntimes() (err error) {
 	i.runtimes.gcStore = gc.NewLocalStore(i.requests, i.config.getBoot(), i.logger)
 	i.runtimes.releaser = release.Open(i.requests, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.config.getBoot(), i.logger)
 	// A failing disk must not prevent the start: entries stay pending and are retried.
-	if err := errors.Join(i.runtimes.releaser.ApplyPending(), i.requests.Commit(releaseVersion1Holds)); err != nil {
+	if err := i.runtimes.releaser.ApplyPending(); err != nil {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
@@ -146,18 +145,6 @@ type inspection struct {
 
 func inspectNamespace(i *instance, namespace netns.Reference) (inspection, error) {
 	return inspection{CanInspect: strings.EqualFold(i.config.Runtimes.Scan, "all") && namespace.CanInspect()}, nil
-}
-
-// releaseVersion1Holds releases the allocations under which a daemon of cluster version 1
-// kept released addresses. The gate keeps them from now on.
-func releaseVersion1Holds(local *allocator.Allocator) (sequence uint64, _ error) {
-	allocations, _ := local.ListAllocations()
-	for _, allocation := range allocations {
-		if allocation.Kind == allocator.KindVersion1Hold {
-			sequence, _ = local.Release(allocation.ID)
-		}
-	}
-	return sequence, nil
 }
 
 // allocateWithReplacement frees the static address of a container that is gone, if a

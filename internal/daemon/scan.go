@@ -26,9 +26,9 @@ var (
 		func(overview *api.Overview) bool { return overview.Kernel.Restriction != "" })
 )
 
-func (c *Config) getBoot() allocator.Boot {
-	return allocator.Boot(xxh3.HashString(c.Storage.Machine.BootID))
-}
+func (c *Config) getBoot() allocator.Boot { return hashBootID(c.Storage.Machine.BootID) }
+
+func hashBootID(bootID string) allocator.Boot { return allocator.Boot(xxh3.HashString(bootID)) }
 
 // buildKernelReport runs on the event loop.
 func (i *instance) buildKernelReport() api.KernelReport {

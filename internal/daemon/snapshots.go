@@ -36,7 +36,6 @@ func (i *instance) saveSnapshot() error {
 	})
 	select {
 	case snapshot := <-captured:
-		defer i.updateSavedMirrorID()
 		return snapshot.Commit()
 	case <-i.loop.Stopped():
 		return errInstanceStopped

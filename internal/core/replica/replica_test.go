@@ -107,7 +107,9 @@ func TestChangesPassAllStagesInLogOrder(t *testing.T) {
 	state := createReplica(t, env.NewLog(&memoryLog{}))
 	var calls []string
 	createObserver := func(name string) func(replica.Change) {
-		return func(change replica.Change) { calls = append(calls, fmt.Sprint(name, " ", change.Flags)) }
+		return func(change replica.Change) {
+			calls = append(calls, fmt.Sprint(name, " ", change.Flags&^replica.MinPeerVersion.Flags()))
+		}
 	}
 	state.Subscribe(createObserver("default"))
 	state.SubscribeAt(replica.StageOwnership, createObserver("ownership"))

@@ -34,51 +34,10 @@ const (
 // first Version that has it. Other packages test for a Feature, never for a version number.
 type Feature Version
 
-// The table of features, which docs/internals/architecture.md repeats.
+// The table of features, which docs/internals/architecture.md repeats. A feature of MinPeerVersion needs no entry.
 const (
-	// FeaturePreamble sends the version and the plan ahead of the frames that depend on them.
-	FeaturePreamble = Feature(Version2)
-	// FeatureAddressPlan lets one domain decide added blocks, reservations and IPv6.
-	FeatureAddressPlan = Feature(Version2)
-	// FeatureSharedMachineIDs records in an epoch the machine IDs that several members have.
-	FeatureSharedMachineIDs = Feature(Version2)
-	// FeatureAllocationAttributes logs each allocation's namespace, boot, name and pin.
-	FeatureAllocationAttributes = Feature(Version2)
-
-	// FeatureClosures closes a domain that has lost its quorum.
-	FeatureClosures = Feature(Version3)
-	// FeatureLocalExports exports space to a suspended host of the donor's own domain.
-	FeatureLocalExports = Feature(Version3)
-	// FeatureEpochOnlyMessages delivers most membership messages without the sender's ring.
-	// An answer then carries its sender's unreported records, and a split has a poll of its own.
-	FeatureEpochOnlyMessages = Feature(Version3)
-	// FeatureVersionVectors numbers each author's records, so that a host pulls only what it lacks.
-	FeatureVersionVectors = Feature(Version3)
-	// FeatureRequestFilters restricts a request for space to a subnet.
-	FeatureRequestFilters = Feature(Version3)
-	// FeatureHostInspection reports a failed scan and overlapping routes to an operator's command.
-	FeatureHostInspection = Feature(Version3)
-	// FeatureProvisionalBoot tells peers that a rebooted host allocates without a confirmation.
-	FeatureProvisionalBoot = Feature(Version3)
-
-	// FeatureVoterBoots records in an epoch which voters have rebooted, and what they may have lost.
-	FeatureVoterBoots = Feature(Version4)
 	// FeatureChangeCounts makes peers remember each host's change count, and a rebooted host ask its witnesses.
 	FeatureChangeCounts = Feature(Version4)
-	// FeatureDeferredSpace logs the addresses that a rebooted host uses last.
-	FeatureDeferredSpace = Feature(Version4)
-	// FeatureUnroutedBlocks records for a new block that the operator has accepted no route to it.
-	FeatureUnroutedBlocks = Feature(Version4)
-	// FeatureSharedReservations marks the reservation of an address that hosts have on their own interfaces.
-	FeatureSharedReservations = Feature(Version4)
-	// FeatureRequestTokens gives each command on a reservation a revision of its own, even if it changes nothing.
-	FeatureRequestTokens = Feature(Version4)
-	// FeatureDurableJoiners logs and floods the daemons that may have replaced a member, and have not joined.
-	FeatureDurableJoiners = Feature(Version4)
-	// FeatureTakeoverForHolders means that every coordinator gives a member the addresses that it holds without owning them.
-	FeatureTakeoverForHolders = Feature(Version4)
-	// FeatureLongInspections reports more than 1,024 unprotected addresses to an operator's command.
-	FeatureLongInspections = Feature(Version4)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

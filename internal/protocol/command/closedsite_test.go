@@ -10,7 +10,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
-	"ringlet/internal/protocol/command"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,7 +32,8 @@ func TestCommandsWaitForTheSurvivorsOfAClosedSite(t *testing.T) {
 		host.HasImported = true
 	}
 	reserve, unreserve := createOppositeChanges(cluster)
-	require.NoError(t, operator.ChangePlan(reserve).Wait().Err)
+	_, err := runCommand(t, cluster, operator, operator.Commands.ChangePlan, command.PlanRequest{Change: reserve})
+	require.NoError(t, err)
 	runCommands := func() []error {
 		_, importErr := runCommand(t, cluster, operator, operator.Commands.FinishImport, api.ImportFinishRequest{})
 		_, planErr := runCommand(t, cluster, operator, operator.Commands.ChangePlan, command.PlanRequest{Change: unreserve})

@@ -68,9 +68,9 @@ func TestRecoveryProtectsAContainerThatARestrictedScanMisses(t *testing.T) {
 	require.NoError(t, checkUnavailable(cluster, offset))
 	requireRefusal(t, err, advice.CauseUnknownSandboxes, successor.Config.Name)
 
-	// An older daemon reports neither a restriction nor its sandboxes.
+	// Only the restriction of a host that has replaced a closed member counts.
 	for _, host := range []*simulator.Host{successor, operator} {
-		inspection := audit.Inspection{Host: api.Host{ID: host.ID().String(), Name: host.Config.Name}, HasOlderDaemon: true}
+		inspection := audit.Inspection{Host: api.Host{ID: host.ID().String(), Name: host.Config.Name}, Restriction: "no capability"}
 		require.Equal(t, host == successor, operator.Commands.CheckSandboxes([]audit.Inspection{inspection}) != nil, "%s", host)
 	}
 

@@ -22,6 +22,7 @@ func (n *Node) startGate() {
 	n.followSharedOwners()
 	n.sharedReserver.startReserver(n)
 	n.Gate.Start()
+	n.releaseVersion1Holds()
 }
 
 // followSharedOwners repeats the claim of a shared address whenever its owner changes.

@@ -80,7 +80,7 @@ func (r *causalityRun) updateReplica(author *host) {
 
 func (r *causalityRun) sendMessage(sender *host) {
 	value, scope := r.captureSnapshot(sender), messaging.Site+messaging.Scope(r.random.IntN(2))
-	kind := []messaging.Kind{causalKind, causalKind, epochKind}[r.random.IntN(3)]
+	kind := []messaging.Kind{causalKind, causalKind, causalKind, hashKind, epochKind, epochKind}[r.random.IntN(6)]
 	switch r.random.IntN(4) {
 	case 0:
 		sender.Broadcast(scope, kind, value)

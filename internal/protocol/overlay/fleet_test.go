@@ -28,6 +28,7 @@ import (
 const (
 	causalKind    = messaging.KindProposal
 	epochKind     = messaging.KindPoll
+	hashKind      = messaging.KindRelease
 	nonCausalKind = messaging.KindSpaceRequest
 
 	siteDelay      = 250 * time.Microsecond
@@ -157,7 +158,7 @@ func (f *fleet) startHosts(hosts ...*host) {
 				h.unreachable[node]++
 			}
 		}})
-		for _, kind := range []messaging.Kind{causalKind, epochKind, nonCausalKind} {
+		for _, kind := range []messaging.Kind{causalKind, epochKind, hashKind, nonCausalKind} {
 			messaging.Register(h, kind, func(from hostid.Node, value *int) error {
 				h.deliveries = append(h.deliveries, delivery{from, kind, *value})
 				if f.handleMessage != nil {

@@ -3,6 +3,7 @@ package ownership_test
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,12 +73,12 @@ func TestRangeOfAForeignOrRetiredAuthorIsRewritten(t *testing.T) {
 	takeover, grant := newTakeover(10, 15, 1, selfID), newRecord(30, 35, 1, 1, selfID, peerID)
 	f.receiveGossip(takeover, newRecord(20, 25, 1, 1, selfID, remoteID), grant)
 	require.True(t, f.scheduler.RunNext(time.Hour))
-	rewritten := newRecord(20, 25, 1, 2, selfID, selfID)
+	rewritten := setSequence(1, newRecord(20, 25, 1, 2, selfID, selfID))
 	require.Equal(t, []ring.Record{takeover, rewritten, grant}, f.listRanges())
 
 	f.storeEpoch(7, 5, newMember(selfID, epoch.Active))
 	require.True(t, f.scheduler.RunNext(time.Hour))
-	require.Equal(t, []ring.Record{takeover, rewritten, newRecord(30, 35, 1, 2, selfID, selfID)}, f.listRanges())
+	require.Equal(t, []ring.Record{takeover, rewritten, setSequence(2, newRecord(30, 35, 1, 2, selfID, selfID))}, f.listRanges())
 	require.False(t, f.scheduler.RunNext(time.Hour))
 }
 
@@ -144,9 +145,15 @@ func TestNetworkAddressIsPooledOnlyIfItIsWritable(t *testing.T) {
 		"stale":    func(f *fixture) { f.member.staleReason = "restored" },
 	} {
 		f := newFixture(t)
+		plan := *f.state.Plan()
+		plan.Revision, plan.Domain = 1, selfID.Domain
+		require.NoError(t, f.state.StorePlan(&plan, gossipLink))
+		planIndex := len(f.entries) - 1
 		f.receiveGossip(newRecord(0, 10, 1, 1, selfID, remoteID))
 		prepare(f)
-		require.NoError(t, f.state.RaiseVersion(replica.Version3))
+		// Without the plan, this is the log of a cluster that was founded at version 1.
+		f.entries = slices.Delete(f.entries, planIndex, planIndex+1)
+		f = f.restartFromLog()
 		require.Equal(t, name == "writable", f.state.Ring().Lookup(epoch.NetworkOffset).Owner.IsPool(), name)
 	}
 }

@@ -17,7 +17,7 @@ func TestOnlyAClaimInAnOwnTakeoverIsPublished(t *testing.T) {
 	f.member.staleReason = "restored"
 	f.PublishClaims(claimed)
 	require.Equal(t, expected, f.listRanges())
-	f.member.staleReason, expected[0] = "", newRecord(10, 11, 1, 1, selfID, selfID)
+	f.member.staleReason, expected[0] = "", setSequence(1, newRecord(10, 11, 1, 1, selfID, selfID))
 	f.PublishClaims(claimed)
 	require.Equal(t, expected, f.listRanges())
 }

@@ -37,7 +37,7 @@ func TestPoolsGrantsOfSuspendedAuthorSeparately(t *testing.T) {
 	f.receiveGossip(newRecord(10, 20, 1, 7, selfID, thirdID), newRecord(20, 30, 2, 1, selfID, thirdID))
 	f.requireAdopted()
 	pool := hostid.NewPoolID(1)
-	require.Equal(t, []ring.Record{newRecord(10, 20, 1, 8, pool, selfID), newRecord(20, 30, 2, 2, pool, selfID)}, f.listRanges())
+	require.Equal(t, []ring.Record{setSequence(1, newRecord(10, 20, 1, 8, pool, selfID)), setSequence(1, newRecord(20, 30, 2, 2, pool, selfID))}, f.listRanges())
 	require.Len(t, f.entries, int(f.log.Barrier()))
 }
 
@@ -52,7 +52,7 @@ func TestKeepsAdoptedGrantAfterItsAuthorIsSuspended(t *testing.T) {
 func TestGrantSupersedesEveryCoveredVersion(t *testing.T) {
 	f := newFixture(t)
 	f.receiveGossip(newRecord(10, 20, 2, 4, selfID, peerID), newRecord(20, 30, 1, 9, selfID, peerID))
-	expected := newRecord(15, 25, 2, 5, peerID, selfID)
+	expected := setSequence(1, newRecord(15, 25, 2, 5, peerID, selfID))
 	expected.AuthorEpoch = 5
 	require.Equal(t, ring.Records{expected}, *f.transferSpan(15, 25, ownership.Recipient{ID: peerID}))
 	require.Contains(t, f.listRanges(), expected)
@@ -65,15 +65,14 @@ func TestRefusesForbiddenTransfers(t *testing.T) {
 		prepare   func(*fixture)
 		recipient ownership.Recipient
 	}{
-		"held address":        {func(f *fixture) { f.claimAddress("web", 12) }, active},
-		"suspended donor":     {func(f *fixture) { f.member.isSuspended = true }, active},
-		"suspended exporter":  {func(f *fixture) { f.member.isSuspended = true }, ownership.Recipient{ID: remoteID}},
-		"stale donor":         {func(f *fixture) { f.member.staleReason = "old copy" }, active},
-		"suspended recipient": {nil, ownership.Recipient{ID: thirdID, EligibleEpoch: 4}},
-		"retired recipient":   {nil, ownership.Recipient{ID: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}},
-		"unknown domain":      {nil, ownership.Recipient{ID: hostid.ID{Domain: 7, Epoch: 1, Node: 9}}},
-		"pool":                {nil, ownership.Recipient{ID: hostid.NewPoolID(1), EligibleEpoch: 5}},
-		"self":                {nil, ownership.Recipient{ID: selfID}},
+		"held address":       {func(f *fixture) { f.claimAddress("web", 12) }, active},
+		"suspended donor":    {func(f *fixture) { f.member.isSuspended = true }, active},
+		"suspended exporter": {func(f *fixture) { f.member.isSuspended = true }, ownership.Recipient{ID: remoteID}},
+		"stale donor":        {func(f *fixture) { f.member.staleReason = "old copy" }, active},
+		"retired recipient":  {nil, ownership.Recipient{ID: hostid.ID{Domain: 2, Epoch: 1, Node: 9}}},
+		"unknown domain":     {nil, ownership.Recipient{ID: hostid.ID{Domain: 7, Epoch: 1, Node: 9}}},
+		"pool":               {nil, ownership.Recipient{ID: hostid.NewPoolID(1), EligibleEpoch: 5}},
+		"self":               {nil, ownership.Recipient{ID: selfID}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -122,7 +121,7 @@ func TestCapsGeneration(t *testing.T) {
 	f.receiveGossip(newTakeover(10, 20, 1, selfID), newTakeover(20, 30, 3, selfID),
 		newRecord(30, 40, 9, 1, selfID, remoteID), newRecord(40, 50, 9, 2, selfID, remoteID))
 	require.False(t, f.Coalesce())
-	require.Equal(t, []ring.Record{newRecord(10, 30, 3, 1, selfID, selfID), newRecord(30, 50, 9, 3, selfID, selfID)}, f.listRanges())
+	require.Equal(t, []ring.Record{setSequence(1, newRecord(10, 30, 3, 1, selfID, selfID)), setSequence(1, newRecord(30, 50, 9, 3, selfID, selfID))}, f.listRanges())
 
 	granted := *f.restartFromLog().transferSpan(25, 35, ownership.Recipient{ID: peerID})
 	require.Len(t, granted, 2)
@@ -130,7 +129,7 @@ func TestCapsGeneration(t *testing.T) {
 
 	f.storeEpoch(6, 10, newMember(selfID, epoch.Active))
 	require.True(t, f.Coalesce())
-	require.Equal(t, []ring.Record{newRecord(10, 50, 9, 4, selfID, selfID)}, f.listRanges())
+	require.Equal(t, []ring.Record{setSequence(2, newRecord(10, 50, 9, 4, selfID, selfID))}, f.listRanges())
 	entryCount := len(f.entries)
 	require.True(t, f.Coalesce())
 	require.Len(t, f.entries, entryCount)
@@ -150,7 +149,7 @@ func TestNeverAdoptsPendingExport(t *testing.T) {
 	f.receiveGossip(f.member.exports...)
 	f.log.RaiseBarrier()
 	f.member.finishExport()
-	require.Equal(t, ring.Records{newRecord(20, 30, 1, 1, remoteID, selfID)}, *sent)
+	require.Equal(t, ring.Records{setSequence(1, newRecord(20, 30, 1, 1, remoteID, selfID))}, *sent)
 }
 
 func TestAdoptsRangeThatIsExportedBackWhileItsExportIsPending(t *testing.T) {
@@ -183,4 +182,10 @@ func TestAdoptsOnlyValidRecordsOfAMessage(t *testing.T) {
 	require.NoError(t, f.ReceiveRecords(ring.Records{newRecord(20, 30, 1, 1, selfID, remoteID)}))
 	f.requireAdopted(20, 30)
 	require.Error(t, f.ReceiveRecords(ring.Records{newTakeover(250, 300, 1, selfID)}))
+}
+
+// setSequence numbers record as the given write of the fixture's process.
+func setSequence(sequence uint32, record ring.Record) ring.Record {
+	record.Incarnation, record.Sequence = 1, sequence
+	return record
 }

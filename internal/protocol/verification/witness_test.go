@@ -52,19 +52,37 @@ func newMockOverlay(t *testing.T, nodesBySite ...[]hostid.Node) *mockOverlay {
 		for _, node := range nodes {
 			first.Members = append(first.Members, &epoch.Member{ID: hostid.ID{Domain: first.Domain, Node: node}, State: map[hostid.Node]epoch.State{6: epoch.Fenced}[node]})
 		}
+		for _, member := range first.Members {
+			first.Voters = append(first.Voters, member.ID)
+		}
 		require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))
 		require.NoError(t, state.StoreEpoch(first, 1))
 	}
 	loop := clock.NewLoop(&o.scheduler, 1, func() {})
 	o.Verifier = New(&env.Environment{Loop: loop, Counters: env.Counters{}}, env.NewActiveClock(loop, func(done func(error)) { done(nil) }), o, state, func() {})
+	o.ConnectNetwork(mockNetwork{}, mockNetwork{})
 	return o
+}
+
+// mockNetwork loses every message, and knows no change count.
+type mockNetwork struct{ messaging.Network }
+
+func (mockNetwork) SetHandler(messaging.Kind, messaging.Handler) {}
+func (mockNetwork) Send(hostid.Node, messaging.Kind, any)        {}
+func (mockNetwork) GetCount(hostid.Node) uint64                  { return 0 }
+func (mockNetwork) RelayCount(hostid.Node, uint64)               {}
+
+// answerAsWitness reports that the replica includes that of peer, and delivers the answer of peer.
+func (o *mockOverlay) answerAsWitness(peer messaging.Peer) {
+	o.recordWitness(peer)
+	_ = o.handleAnswer(peer.Node, &witnessAnswer{VoterAges: map[hostid.Node]time.Duration{peer.Node: 0}})
 }
 
 const unconfirmed time.Duration = -1
 
 // measureConfirmation returns the time at which the phase becomes Confirmed.
 func (o *mockOverlay) measureConfirmation(seeds ...string) time.Duration {
-	o.Start(messaging.Peer{Node: 1}, seeds, Progress{Phase: Pending})
+	o.Start(messaging.Peer{Node: 1, Site: "a"}, seeds, Progress{Phase: Pending})
 	for o.scheduler.RunNext(time.Hour) {
 		if o.Progress().Phase == Confirmed {
 			return o.scheduler.Now()
@@ -98,7 +116,7 @@ func TestDelayOfAConfirmationDependsOnTheWitnesses(t *testing.T) {
 			if name != "no gossip link" {
 				o.neighbors = append(o.neighbors, peer)
 			}
-			o.scheduler.AfterFunc(comparedAt, func() { o.recordWitness(peer) })
+			o.scheduler.AfterFunc(comparedAt, func() { o.answerAsWitness(peer) })
 		}
 		require.Equal(t, test.expected, o.measureConfirmation(), name)
 	}
@@ -107,7 +125,7 @@ func TestDelayOfAConfirmationDependsOnTheWitnesses(t *testing.T) {
 func TestOnlyOtherMemberConfirmsAtOnce(t *testing.T) {
 	o := newMockOverlay(t, []hostid.Node{1, 2, 6})
 	o.neighbors, o.confirmed = []messaging.Peer{{Node: 2}}, []hostid.Node{2}
-	o.scheduler.AfterFunc(0, func() { o.recordWitness(o.neighbors[0]) })
+	o.scheduler.AfterFunc(0, func() { o.answerAsWitness(o.neighbors[0]) })
 	require.Zero(t, o.measureConfirmation())
 }
 
@@ -117,7 +135,7 @@ func TestOwnerWithoutARowIsAWitness(t *testing.T) {
 	register := ring.Register{Version: ring.Version{Generation: 1, Counter: 1}, Author: hostid.ID{Domain: 1, Node: 2}, Owner: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}
 	require.NoError(t, o.state.MergeRecords(ring.Records{{Span: block.NewSpan(8, 9), Register: register}}, 1))
 	o.neighbors, o.confirmed = []messaging.Peer{{Node: 9}}, []hostid.Node{9}
-	o.scheduler.AfterFunc(0, func() { o.recordWitness(o.neighbors[0]) })
+	o.scheduler.AfterFunc(0, func() { o.answerAsWitness(o.neighbors[0]) })
 	require.Equal(t, WitnessTimeout, o.measureConfirmation())
 }
 
@@ -134,7 +152,7 @@ func TestConfirmationWaitsForADecidedProbeThatFollowsAWitness(t *testing.T) {
 	for o.scheduler.RunNext(time.Hour) {
 		continue
 	}
-	o.recordWitness(o.neighbors[0])
+	o.answerAsWitness(o.neighbors[0])
 	for index, isUndecided := range []bool{false, true, false} {
 		require.Equal(t, Blocked, o.Progress().Phase)
 		require.Len(t, o.probes, index+1)
@@ -149,7 +167,7 @@ func TestFirstWitnessRepeatsAFinishedProbeAndNothingConfirmsAClone(t *testing.T)
 	o.Start(messaging.Peer{Node: 1}, nil, Progress{Phase: Pending, LastEndpoint: "previous"})
 	require.True(t, o.scheduler.RunNext(time.Second))
 	o.probes[0](false)
-	o.recordWitness(o.neighbors[0])
+	o.answerAsWitness(o.neighbors[0])
 	require.Len(t, o.probes, 2)
 	o.handleSuperseded(messaging.Peer{})
 	o.probes[1](false)
@@ -167,7 +185,6 @@ func TestOnlyAFreshlyBootedMachineWaitsForTheRelayOfItsCount(t *testing.T) {
 		{witness{node: 3, hasAnswered: true}, RelayTimeout, true},
 	} {
 		o := newMockOverlay(t, []hostid.Node{1, 2, 3})
-		require.NoError(t, o.state.RaiseVersion(replica.MaxVersion))
 		o.adjacent, o.witnesses, o.progress.Uptime = []hostid.Node{2}, []witness{test.witness}, test.uptime
 		require.Equal(t, test.expected, o.hasNewestCount(), "%+v", test)
 	}

@@ -3,6 +3,8 @@ package simulator
 import (
 	"fmt"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
@@ -13,10 +15,12 @@ import (
 
 // The log's entry kinds whose payload depends on the cluster version.
 const (
-	entryGenesis = env.ReplicaEntries
-	entryRecords = env.ReplicaEntries + 1
-	entryFlags   = env.ReplicaEntries + 4
-	entryPlan    = env.ReplicaEntries + 5
+	entryGenesis     = env.ReplicaEntries
+	entryRecords     = env.ReplicaEntries + 1
+	entryFlags       = env.ReplicaEntries + 4
+	entryPlan        = env.ReplicaEntries + 5
+	entryExport      = env.MembershipEntries + 1
+	entryStoredWrite = env.MembershipEntries + 3
 )
 
 // firstVersionByEntry holds the entry kinds that a log of cluster version 1 lacks.
@@ -34,7 +38,7 @@ var firstVersionByEntry = map[env.EntryKind]replica.Version{
 }
 
 // DowngradeImage removes from an image of cluster version 4 what a daemon at version would not have written.
-// It leaves the epochs and the voters' entries unchanged. test/compatibility has the logs of real releases.
+// It leaves the epochs and the records of pending exports unchanged. test/compatibility has the logs of real releases.
 func DowngradeImage(image disk.Image, version replica.Version) disk.Image {
 	return image.ConvertEntries(func(kind env.EntryKind, payload []byte) []byte {
 		switch {
@@ -51,6 +55,8 @@ func DowngradeImage(image disk.Image, version replica.Version) disk.Image {
 			})
 		case kind == entryPlan:
 			return convertPayload(payload, downgradePlan)
+		case kind == entryExport || kind == entryStoredWrite:
+			return convertPayload(payload, removeChangeCount)
 		case kind == entryRecords && version < replica.Version3:
 			return removeSequences(payload)
 		}
@@ -74,6 +80,17 @@ func downgradePlan(plan *block.Plan) {
 	for index := range plan.Reservations {
 		plan.Reservations[index].IsShared = false
 	}
+}
+
+// storedWrite is the payload of entryExport and entryStoredWrite.
+type storedWrite struct {
+	Header cbor.RawMessage `cbor:"1,keyasint"`
+	Write map[int]cbor.RawMessage `cbor:"2,keyasint"`
+}
+
+func removeChangeCount(stored *storedWrite) {
+	const changeCountKey = 4
+	delete(stored.Write, changeCountKey)
 }
 
 func removeSequences(payload []byte) []byte {

@@ -22,8 +22,6 @@ var planMutations = []Mutation{
 	removeGuard("reclaim-ignores-closed-successor", "command/successors.go", "state.ListPeerEpochs()", "state.Epochs()"),
 	removeTestedRule("unreserve-frees-unmarked-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnUnreserveBelow"},
 		Edit{"protocol/audit/inspection.go", "|| mayBeShared)", "|| (false && mayBeShared))"}),
-	removeTestedRule("raise-does-not-mark-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGatewayIsRefusedJustAfter"},
-		Edit{"protocol/node/sharedreserver.go", "change.Plan != nil &&", "false &&"}, Edit{"protocol/node/sharedreserver.go", "n.Gate.SubscribeToScans(r.reservePending)", ""}),
 	removeTestedRule("static-reservation-hides-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGatewayIsRefusedInside"},
 		Edit{"core/block/plan.go", "offset); isNested {", "offset); false && isNested {"}),
 	removeTestedRule("import-finishes-without-gateway", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFinishAfter"},

@@ -40,7 +40,7 @@ func (d *transferDriver) passSpan(span block.Span, chain ...*host) {
 }
 
 // One voter holds an export that the image lacks. The site has no quorum until the restored host is confirmed.
-// From cluster version 4, that voter would prove the image stale.
+// The export predates cluster version 4, or else that voter would prove the image stale.
 func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
 	runAtVersion(t, replica.Version4, 3, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
@@ -52,8 +52,9 @@ func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
 		d.Positive(d.a[1].Counters["membership.write_stored"])
 		restored.CutPower()
 		d.shouldDrop = nil
+		d.MigrateFrom(replica.Version3)
 		d.RunFor(time.Minute)
-		restored.RestoreOldDisk(image)
+		restored.RestoreOldDisk(simulator.DowngradeImage(image, replica.Version3))
 		d.waitUntil("the restored host serves", restored.IsServing)
 		d.NoError(restored.Claim(span.First).Wait().Err)
 		d.RunFor(promisedTimeout)
@@ -76,8 +77,9 @@ func TestLostExportExpiresInAnIdleSite(t *testing.T) {
 		d.True(d.transferSpan(restored, d.b[0], span))
 		d.RunFor(100 * time.Millisecond)
 		restored.CutPower()
+		d.MigrateFrom(replica.Version3)
 		d.RunFor(settleTime)
-		restored.RestoreOldDisk(image)
+		restored.RestoreOldDisk(simulator.DowngradeImage(image, replica.Version3))
 		d.waitUntil("the restored host serves", restored.IsServing)
 		d.NoError(restored.Claim(span.First).Wait().Err)
 		d.shouldDrop = nil
@@ -87,8 +89,7 @@ func TestLostExportExpiresInAnIdleSite(t *testing.T) {
 	})
 }
 
-// A crash loses the donor's merge of a completed export, which only its recipient has. Below
-// cluster version 3, no barrier follows that merge.
+// A crash loses the donor's merge of a completed export, which only its recipient has.
 func TestRoundDecidesAnExportThatIsPendingAgainAfterACrash(t *testing.T) {
 	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}

@@ -176,6 +176,9 @@ func TestSharedGatewayStaysUnusedAfterAnUnreserveBelowVersion4(t *testing.T) {
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
 		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
+		s.RunFor(time.Second)
+		s.MigrateFrom(replica.Version3)
+		s.RunFor(time.Second)
 		reservation, isReserved := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
 		s.True(isReserved)
 		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err, "that an interface has")

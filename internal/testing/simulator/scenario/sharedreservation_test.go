@@ -71,7 +71,7 @@ func TestVirtualIPThatTwoHostsHadCanBeRequestedAfterwards(t *testing.T) {
 	})
 }
 
-func TestOwnerOfASharedGatewayLeavesBelowClusterVersion4(t *testing.T) {
+func TestOwnerOfAGatewayThatWasReleasedBelowVersion4Leaves(t *testing.T) {
 	options := smallBlock
 	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
@@ -79,6 +79,7 @@ func TestOwnerOfASharedGatewayLeavesBelowClusterVersion4(t *testing.T) {
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
 		hosts[0].ReleaseAll()
 		s.RunFor(5 * time.Minute)
+		s.MigrateFrom(replica.Version3)
 		hosts[2].Kernel.HostAddresses.Add(gateway)
 		s.RunFor(5 * time.Minute)
 		knownbug.ExpectFailure(t, "N292", hosts[1].Leave().Wait().Err)
@@ -150,35 +151,6 @@ func TestSharedGatewayStaysUnusedIfUnreservePrecedesItsRelease(t *testing.T) {
 	})
 }
 
-func TestRequestForASharedGatewayIsRefusedJustAfterTheRaise(t *testing.T) {
-	options := smallBlock
-	options.FoundingVersion = replica.Version4
-	runScript(t, options, func(s *script) {
-		hosts := s.startMigratedHosts()
-		gateway := s.shareAddress("interface", hosts[0], hosts[1])
-		s.InterceptMessage = dropClaimRequests
-		s.NoError(hosts[0].RaiseVersion().Wait().Err)
-		hosts[0].ReleaseAll()
-		s.RunFor(5 * time.Second)
-		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
-	})
-}
-
-func TestOwnerOfAGatewayThatWasReleasedBeforeTheRaiseLeaves(t *testing.T) {
-	options := smallBlock
-	options.FoundingVersion = replica.Version4
-	runScript(t, options, func(s *script) {
-		hosts := s.startMigratedHosts()
-		gateway := s.shareAddress("interface", hosts[0], hosts[1])
-		hosts[0].ReleaseAll()
-		s.RunFor(5 * time.Minute)
-		s.NoError(hosts[0].RaiseVersion().Wait().Err)
-		s.RunFor(5 * time.Second)
-		s.NoError(hosts[1].Leave().Wait().Err)
-		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
-	})
-}
-
 func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startMigratedHosts()
@@ -202,7 +174,7 @@ func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T)
 	})
 }
 
-func TestUnreserveAroundASharedGatewayIsRefusedBelowVersion4(t *testing.T) {
+func TestUnreserveAroundAnUnmarkedGatewayIsRefused(t *testing.T) {
 	options := smallBlock
 	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
@@ -210,9 +182,10 @@ func TestUnreserveAroundASharedGatewayIsRefusedBelowVersion4(t *testing.T) {
 		gateway := hosts[0].Allocate(simulator.SharedGatewayID).Wait().Result
 		wider := block.Reservation{Prefix: netip.PrefixFrom(s.Block.ToAddress(gateway), 30).Masked(), IsStatic: true}
 		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
+		// An earlier release has not nested a reservation of the gateway.
+		s.InterceptMessage = dropClaimRequests
 		hosts[1].Kernel.HostAddresses.Add(gateway)
 		s.RunFor(5 * time.Minute)
-		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
 		s.ErrorContains(hosts[0].ChangePlan(block.Change{Unreserved: wider.Prefix}).Wait().Err, "that an interface has")
 		hosts[1].Kernel.HostAddresses.Remove(gateway)
@@ -402,6 +375,9 @@ func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testi
 		s.RunFor(5 * time.Minute)
 		s.InterceptMessage = dropClaimRequests
 		lost[0].ReleaseAll()
+		s.RunFor(time.Second)
+		s.MigrateFrom(replica.Version3)
+		s.RunFor(time.Second)
 		s.NoError(lost[0].Claim(gateway).Wait().Err)
 		s.InterceptMessage = nil
 		s.RunFor(5 * time.Minute)

@@ -34,9 +34,10 @@ func TestRestoredDiskDoesNotCoverItsUnnumberedRecords(t *testing.T) {
 		restored := d.a[3]
 		d.True(d.transferSpan(restored, d.a[0], selectSpan(restored, 1)))
 		d.RunFor(settleTime)
-		image := restored.Disk.CopyImage()
+		image := simulator.DowngradeImage(restored.Disk.CopyImage(), replica.Version2)
 		d.True(d.transferSpan(restored, d.a[0], selectSpan(restored, 3)))
-		d.a[0].RunOnLoop("raise", func() { d.NoError(d.a[0].Node.Replica.RaiseVersion(replica.Version4)) })
+		d.RunFor(settleTime)
+		d.MigrateFrom(replica.Version2)
 		d.RunFor(settleTime)
 		restored.RestoreDisk(image)
 		d.RunFor(settleTime)
