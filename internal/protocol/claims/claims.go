@@ -250,6 +250,10 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			c.host.Counters.Increment("claims.redirected")
 			pending.redirect = moved
+			if from == pending.askedNode && moved.Version.Compare(c.host.State.Ring().Lookup(pending.Offset).Version) < 0 {
+				// The request has overtaken the record that names the owner, so it is repeated early, once.
+				pending.askedAt = min(pending.askedAt, c.host.Now()-claimRetryInterval+claimPacingInterval)
+			}
 		}
 	}
 	c.postClaims()

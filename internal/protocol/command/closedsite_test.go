@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/command"
 	"ringlet/internal/testing/simulator"
 )
 

@@ -84,8 +84,8 @@ func downgradePlan(plan *block.Plan) {
 
 // storedWrite is the payload of entryExport and entryStoredWrite.
 type storedWrite struct {
-	Header cbor.RawMessage `cbor:"1,keyasint"`
-	Write map[int]cbor.RawMessage `cbor:"2,keyasint"`
+	Header cbor.RawMessage         `cbor:"1,keyasint"`
+	Write  map[int]cbor.RawMessage `cbor:"2,keyasint"`
 }
 
 func removeChangeCount(stored *storedWrite) {
@@ -98,10 +98,14 @@ func removeSequences(payload []byte) []byte {
 	if err := records.UnmarshalBinary(payload); err != nil {
 		panic(fmt.Sprintf("simulator: cannot decode a log entry as records: %v", err))
 	}
+	clearSequences(records)
+	return records.Encode()
+}
+
+func clearSequences(records ring.Records) {
 	for index := range records {
 		records[index].Incarnation, records[index].Sequence = 0, 0
 	}
-	return records.Encode()
 }
 
 // MigrateFrom stops every daemon of an idle cluster at version 4, and applies DowngradeImage to every disk.
@@ -113,6 +117,11 @@ func (c *Cluster) MigrateFrom(version replica.Version) {
 	}
 	for _, host := range c.Hosts {
 		host.Disk.RestoreImage(DowngradeImage(host.Disk.CopyImage(), version))
+	}
+	if version < replica.Version3 {
+		for _, records := range c.history.records {
+			clearSequences(records)
+		}
 	}
 	for _, host := range running {
 		host.Start()

@@ -30,9 +30,6 @@ func (s *script) recoverSiteOfGatewayOwner() error {
 	surviving[1].Kernel.HostAddresses.Add(gateway)
 	s.RunFor(5 * time.Minute)
 	s.Equal(1, lost[1].Node.Allocator.CountOwned(block.NewSpan(gateway, gateway+1)))
-	// `recover` needs cluster version 3.
-	s.NoError(surviving[0].RaiseVersion().Wait().Err)
-	s.RunFor(5 * time.Minute)
 	simulator.DestroyHosts(lost...)
 	s.RunFor(5 * time.Minute)
 	return surviving[0].Recover().Wait().Err

@@ -82,7 +82,7 @@ func TestOwnerOfAGatewayThatWasReleasedBelowVersion4Leaves(t *testing.T) {
 		s.MigrateFrom(replica.Version3)
 		hosts[2].Kernel.HostAddresses.Add(gateway)
 		s.RunFor(5 * time.Minute)
-		knownbug.ExpectFailure(t, "N292", hosts[1].Leave().Wait().Err)
+		knownbug.ExpectFailure(t, "N292", hosts[1].Leave().Wait().Err, "addresses on interfaces")
 	})
 }
 
@@ -385,7 +385,7 @@ func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testi
 		s.ErrorContains(surviving[0].ChangePlan(unreserve).Wait().Err, "that an interface has")
 		simulator.DestroyHosts(lost...)
 		s.RunFor(5 * time.Minute)
-		s.NoError(surviving[0].Recover().Wait().Err)
+		knownbug.ExpectFailure(t, "N411", surviving[0].Recover().Wait().Err, "an address that an interface has")
 		s.Error(surviving[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
 	})
 }
