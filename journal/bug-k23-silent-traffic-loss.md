@@ -12,15 +12,26 @@ The table's flags are compared. Forwarding returns on each interface with a rout
 
 For `tuning` with its own `mac`, the daemon follows the link events of the containers, and writes both neighbour entries again. A tester, a model, found that setting the current address again deletes the container's entry too, so the daemon checks both ends. It inspects every pair at its start and after lost events. Dynamic ARP was rejected: its entries count towards the kernel's limit of 1,024 for all namespaces together, which 600 containers exceed.
 
-An interface that only a wider route uses gets its forwarding back if it has led to other hosts, with forwarding on, for a minute. Otherwise `status` reports it.
+An interface that only a wider route uses forwards packets for containers, and no others, for as long as the kernel routes other hosts' containers through it. The daemon installs an nftables rule, and then writes `forwarding=2`. The kernel treats that like 1, so the value itself records the daemon's change across restarts, and an operator's 1 ends the restriction at the next audit.
 
-## Why the rest stays
+## Options for the wider route
 
-Restoring it in every case caused [N188](bug-n188-management-forwarding.md). A summary route through an uplink without forwarding, and one through a management interface before a routing daemon has converged, are the same kernel state, and need opposite results. `TestForwardingReturnsOnTheSummaryRouteToOtherHosts` is the expected failure.
+A summary route through an uplink without forwarding, and one through a management interface before a routing daemon has converged, are the same kernel state.
+
+| Option | Result |
+|---|---|
+| Enable forwarding on both | It made the host a router for the management network: [N188](bug-n188-management-forwarding.md). |
+| Enable it only where it had been on for a minute, and report the others | Shipped in 4c224661. A host that booted with forwarding off on its uplink lost all traffic. Deleted. |
+| A setting that lists the uplinks | Not built: the default would stay wrong. |
+| Forward only to the blocks, and only while the route exists | Chosen. It needs no guess, because it is right for both. Its cost: until the routing daemon has converged, the management network can reach the containers, which can then also reach it. |
+
+## What stays
+
+Only the daemon follows a container's change of its MAC address, so packets are lost until it has.
 
 ## Tests
 
-`TestDormantTableIsRepaired`, `TestVethAsFirstInterfaceWithSBR`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`, `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` and `TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother`.
+`TestDormantTableIsRepaired`, `TestVethAsFirstInterfaceWithSBR`, `TestForwardingReturnsOnlyOnInterfacesThatCarryContainersTraffic`, `TestDeletedNextHopReturnsAtOnce`, `TestBridgeLearnsThatARecentlyReleasedAddressHasMoved`, `TestVethCarriesTrafficAfterTuningSetsAnotherMAC` and `TestSummaryRouteForwardsOnlyToContainersAndOnlyWhileItLeadsToThem`.
 
 ## Cost
 

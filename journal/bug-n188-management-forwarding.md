@@ -16,4 +16,4 @@ Only a route inside a block counts, unless its destination is excluded or reserv
 
 ## Cost
 
-If only a wider route leads to other hosts, forwarding is not restored on its interface, which is a remainder of K23.
+An interface that only a wider route uses needs [another rule](bug-k23-silent-traffic-loss.md#options-for-the-wider-route).

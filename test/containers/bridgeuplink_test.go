@@ -41,6 +41,6 @@ func TestMasqueradeCoversAReservedMachineBehindABridgeUplink(t *testing.T) {
 			require.Equal(t, clientAddress, source)
 			err = fmt.Errorf("the source address is %s, expected %s", source, uplinkAddress)
 		}
-		knownbug.ExpectFailure(t, "N189", err)
+		knownbug.ExpectFailure(t, "N189", err, "the source address is "+clientAddress)
 	})
 }

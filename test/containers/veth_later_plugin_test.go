@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -29,7 +30,11 @@ func TestVethCarriesTrafficAfterTuningSetsAnotherMAC(t *testing.T) {
 			if host.attachContainer(tuning); name == "stopped" {
 				require.Contains(t, host.runPluginCommand("CHECK", attached).Msg, "neighbor entry")
 				// Only the daemon follows the change, so packets are lost until it has.
-				knownbug.ExpectFailure(t, "K23", container.Command(formatPing("-W", "1", uplinkAddress)...).Run())
+				output, err := container.Command(formatPing("-W", "1", uplinkAddress)...).CombinedOutput()
+				if err != nil {
+					err = fmt.Errorf("%w: %s", err, output)
+				}
+				knownbug.ExpectFailure(t, "K23", err, "100% packet loss")
 				host.restartDaemon()
 			}
 			require.Contains(t, container.Run("ip", "link", "show", "eth0"), requestedMAC)

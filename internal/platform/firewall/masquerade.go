@@ -1,11 +1,9 @@
 package firewall
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"net/netip"
-	"reflect"
 	"slices"
 
 	"github.com/google/nftables"
@@ -29,19 +27,6 @@ type Foreign struct {
 	Unrouted, Excluded []netip.Prefix
 }
 
-// chain is one chain of the table. It is a NAT hook unless priority is nil.
-type chain struct {
-	// hook is nil for postrouting.
-	hook     *nftables.ChainHook
-	name     string
-	priority *nftables.ChainPriority
-	rules    [][]expr.Any
-}
-
-func (c *chain) addRule(matches []expr.Any, actions ...expr.Any) {
-	c.rules = append(c.rules, slices.Concat(matches, actions))
-}
-
 // buildChains returns the table for blocks. Only a connection's first packet traverses it.
 func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet, hasOutputKind bool) []*chain {
 	// The first translation of a connection is final. So "egress" runs after the
@@ -50,7 +35,6 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	egress := &chain{name: "egress", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource + 20)}
 	internal := &chain{name: "internal", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource - 1)}
 	translate, keepSource := &chain{name: "translate"}, &chain{name: "keep_source"}
-	returnVerdict := &expr.Verdict{Kind: expr.VerdictReturn}
 	loadMark := &expr.Meta{Key: expr.MetaKeyMARK, Register: 1}
 	keepSource.addRule(compareMasked(loadMark, binary.NativeEndian.AppendUint32(nil, masqueradeMarks), expr.CmpOpNeq, make([]byte, 4)), returnVerdict)
 	// Random ports keep simultaneous connections of different containers from choosing the same one.
@@ -135,49 +119,6 @@ func (f Firewall) installMasquerade(blocks []netip.Prefix, foreign Foreign, hasO
 		}
 		if err := f.connection.Flush(); err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-func (f Firewall) deleteTableIfPresent(table *nftables.Table) {
-	if _, err := f.connection.ListTableOfFamily(table.Name, table.Family); err == nil {
-		f.connection.DelTable(table)
-	}
-}
-
-func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...addressSet) error {
-	isDamaged := func(expected *chain) bool {
-		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
-		// The first three expressions of a rule with a match are that match.
-		return err != nil || !slices.EqualFunc(rules, expected.rules, func(rule *nftables.Rule, expressions []expr.Any) bool {
-			// GetRules omits the expression rt.
-			expressions = slices.DeleteFunc(slices.Clone(expressions), func(expression expr.Any) bool { _, isRoute := expression.(*expr.Rt); return isRoute })
-			return len(rule.Exprs) == len(expressions) && (len(expressions) < 3 || reflect.DeepEqual(rule.Exprs[:3], expressions[:3]))
-		})
-	}
-	// A flag can make the table dormant.
-	installed, err := f.connection.ListTableOfFamily(table.Name, table.Family)
-	if err == nil && installed.Flags == 0 && !slices.ContainsFunc(chains, isDamaged) && !slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
-		return nil
-	}
-	*f.hasReplacedTable = true
-	// Deleting a table that does not exist would fail the transaction.
-	f.connection.DelTable(f.connection.AddTable(table))
-	f.connection.AddTable(table)
-	for _, set := range sets {
-		if err := f.addSet(table, set); err != nil {
-			return err
-		}
-	}
-	for _, expected := range chains {
-		added := &nftables.Chain{Table: table, Name: expected.name}
-		if expected.priority != nil {
-			added.Type, added.Hooknum, added.Priority = nftables.ChainTypeNAT, cmp.Or(expected.hook, nftables.ChainHookPostrouting), expected.priority
-		}
-		f.connection.AddChain(added)
-		for _, expressions := range expected.rules {
-			f.connection.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: expressions})
 		}
 	}
 	return nil

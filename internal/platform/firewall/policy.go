@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -28,8 +29,8 @@ type Topology struct {
 // No real interface has a name with a slash, but veth/ matches the wildcard veth*.
 var anyVeth, unknownUplink = Interface{Name: "veth/"}, Interface{Name: "/"}
 
-// ExplainDroppingPolicies describes, with its remedy, each forward chain whose policy
-// is to drop and which does not accept the traffic of one of blocks.
+// ExplainDroppingPolicies describes, with its remedy, each forward chain that drops
+// the traffic of one of blocks, by its policy or by a rule.
 func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topology) (explanations []string) {
 	socket, err := netlink.Dial(unix.NETLINK_NETFILTER, nil)
 	if err != nil {
@@ -44,7 +45,10 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topolo
 			if tables[*candidate.Table] == nil {
 				tables[*candidate.Table] = newForeignTable(socket, *candidate.Table)
 			}
-			if path = append(path, baseChain{tables[*candidate.Table], candidate.Name}); !isDroppingForwardChain(candidate) {
+			acceptsByDefault := candidate.Policy == nil || *candidate.Policy == nftables.ChainPolicyAccept
+			path = append(path, baseChain{tables[*candidate.Table], candidate.Name, acceptsByDefault})
+			// The daemon's own chains drop no traffic of containers.
+			if *candidate.Hooknum != *nftables.ChainHookForward || strings.HasPrefix(candidate.Table.Name, tableName) {
 				continue
 			}
 			for _, block := range ipFamily.selectPrefixes(blocks) {
@@ -59,8 +63,9 @@ func (f Firewall) ExplainDroppingPolicies(blocks []netip.Prefix, topology Topolo
 }
 
 type baseChain struct {
-	table *foreignTable
-	name  string
+	table            *foreignTable
+	name             string
+	acceptsByDefault bool
 }
 
 // sortForwardingPath returns the filter chains that a packet traverses up to the end of the forward hook, in order.
@@ -145,11 +150,6 @@ func (f family) listSamplePackets(local Interface, uplinks []Interface) (packets
 		addPackets(uplink, local, true)
 	}
 	return packets
-}
-
-func isDroppingForwardChain(candidate *nftables.Chain) bool {
-	isBaseChain := candidate != nil && candidate.Hooknum != nil && candidate.Policy != nil
-	return isBaseChain && *candidate.Hooknum == *nftables.ChainHookForward && *candidate.Policy == nftables.ChainPolicyDrop
 }
 
 func (f family) explainDrop(dropping *nftables.Chain, block netip.Prefix, drop *packetDrop) string {

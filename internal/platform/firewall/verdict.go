@@ -15,6 +15,9 @@ func (p *samplePacket) evaluatePath(path []baseChain) (verdict expr.VerdictKind)
 		p.hasUnknownMark, p.isUncertain, p.visitedChainCount = p.hasUnknownMark || p.isUncertain, false, 0
 		p.hasOtherDestination = false
 		verdict = p.evaluateChain(current.table, current.name)
+		if current.acceptsByDefault && verdict != expr.VerdictDrop {
+			verdict = expr.VerdictAccept
+		}
 	}
 	return verdict
 }

@@ -84,3 +84,22 @@ func TestRuleForOtherInterfacesDropsNothingWhileTheUplinkIsUnknown(t *testing.T)
 	listPolicyNotices(t, rules, `iifname "veth*" oifname != uplink drop; accept`)
 	require.Empty(t, rules.ExplainDroppingPolicies(testBlocks, Topology{}))
 }
+
+func TestRuleThatDropsIsReportedBelowAnAcceptingPolicy(t *testing.T) {
+	prerequisite.RequirePrograms(t, "iptables-nft")
+	rules := openIsolated(t)
+	for ruleset, expectedPattern := range map[string]string{
+		"-j REJECT --reject-with icmp-host-prohibited":      ruleNotice,
+		"-m state --state ESTABLISHED -j ACCEPT; -j DROP":   ruleNotice,
+		"-m addrtype --dst-type UNICAST -j ACCEPT; -j DROP": uncertainNotice,
+		"-m conntrack --ctstate INVALID -j DROP":            noNotice,
+		"-s 10.32.0.2 -j REJECT":                            noNotice,
+		"-o docker0 -j DROP":                                noNotice,
+		"-j RETURN; -j REJECT":                              noNotice,
+		"-s 10.32.0.0/12 -j ACCEPT; -j REJECT":              noNotice,
+	} {
+		runNft(t, "flush ruleset")
+		runIPTablesScript(t, strings.ReplaceAll("iptables -P FORWARD ACCEPT; "+ruleset, ";", "; iptables -A FORWARD"))
+		checkNotices(t, rules, rules.ExplainDroppingPolicies(testBlocks, uplinkTopology), expectedPattern, ruleset)
+	}
+}

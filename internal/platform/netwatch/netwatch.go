@@ -39,6 +39,8 @@ type Changes struct {
 	// DownDeviceIndexes holds the interfaces that went down or were deleted, after WatchContainerRoutes.
 	// The kernel deletes their IPv4 routes without a message.
 	DownDeviceIndexes []int
+	// HasNewIPv6Link means that an interface has got its link-local network, and will soon solicit routers.
+	HasNewIPv6Link bool
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
 	// HasLostProxyARP means that proxy ARP may have been disabled on an interface.
@@ -171,6 +173,8 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 			if message.Header.Type == unix.RTM_NEWROUTE {
 				w.appendPrefix(&w.changes.ContainerRoutes, destination)
 			}
+		} else if destination.Addr().Is6() && destination.Addr().IsLinkLocalUnicast() {
+			w.changes.HasNewIPv6Link = w.changes.HasNewIPv6Link || message.Header.Type == unix.RTM_NEWROUTE
 		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
 			w.appendPrefix(&w.changes.Networks, destination)
 		}

@@ -2,7 +2,6 @@ package routetable
 
 import (
 	"errors"
-	"io/fs"
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
@@ -11,10 +10,14 @@ import (
 	"ringlet/internal/platform/sysctl"
 )
 
+// RestrictedForwarding is the setting forwarding of an interface on which the daemon has enabled
+// it only for containers. The kernel treats it like 1.
+const RestrictedForwarding = "2"
+
 // EnableInterfaceForwarding enables IPv4 forwarding on new interfaces, on each that has a route that isContainerRoute
 // selects, and with includesDefault on those of the preferred default route. It leaves the others to the operator.
 func (t *Table) EnableInterfaceForwarding(isContainerRoute func(netip.Prefix) bool, includesDefault bool) error {
-	names, disabled := sysctl.ListUnforwardedInterfaces(), map[int]string{}
+	names, disabled := sysctl.ListInterfaces("forwarding", "0", RestrictedForwarding), map[int]string{}
 	var selected []string
 	for _, name := range names {
 		if name == "default" {
@@ -41,9 +44,7 @@ func (t *Table) EnableInterfaceForwarding(isContainerRoute func(netip.Prefix) bo
 		})
 	}
 	for _, name := range selected {
-		if writeErr := sysctl.WriteValue("ipv4/conf/"+name+"/forwarding", "1"); !errors.Is(writeErr, fs.ErrNotExist) {
-			err = errors.Join(err, writeErr)
-		}
+		err = errors.Join(err, sysctl.WriteIPv4Setting(name, "forwarding", "1"))
 	}
 	return err
 }

@@ -1,7 +1,7 @@
 package routetable
 
 import (
-	"cmp"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -40,21 +40,28 @@ func (t *Table) HasRoutedContainer(prefix netip.Prefix) bool {
 	})
 }
 
-// ListUplinks returns the interfaces on which the kernel sends one of destinations to a gateway, sorted by index.
-func (t *Table) ListUplinks(destinations []netip.Addr) (uplinks []Interface) {
-	isListed := map[int]bool{}
+// Uplink is an interface that leads to other hosts' containers.
+type Uplink struct {
+	Interface
+	// HasGateway is false if the interface may also be the link of local containers.
+	HasGateway bool
+}
+
+// ListUplinks returns the interfaces on which the kernel sends a packet to one of destinations, sorted by index.
+func (t *Table) ListUplinks(destinations []netip.Addr) (uplinks []Uplink) {
+	hasGatewayByIndex := map[int]bool{}
 	for _, destination := range destinations {
 		routes, _ := t.handle.RouteGet(destination.AsSlice()) // A blackhole or a missing route is an error.
 		for _, route := range routes {
-			if (route.Gw == nil && route.Via == nil) || isListed[route.LinkIndex] {
-				continue
-			}
-			isListed[route.LinkIndex] = true
-			if link, err := t.handle.LinkByIndex(route.LinkIndex); err == nil {
-				uplinks = append(uplinks, Interface{link.Attrs().Name, route.LinkIndex})
+			if route.Type == unix.RTN_UNICAST {
+				hasGatewayByIndex[route.LinkIndex] = hasGatewayByIndex[route.LinkIndex] || route.Gw != nil || route.Via != nil
 			}
 		}
 	}
-	slices.SortFunc(uplinks, func(left, right Interface) int { return cmp.Compare(left.Index, right.Index) })
+	for _, index := range slices.Sorted(maps.Keys(hasGatewayByIndex)) {
+		if link, err := t.handle.LinkByIndex(index); err == nil {
+			uplinks = append(uplinks, Uplink{Interface{link.Attrs().Name, index}, hasGatewayByIndex[index]})
+		}
+	}
 	return uplinks
 }

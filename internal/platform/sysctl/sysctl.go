@@ -4,6 +4,7 @@
 package sysctl
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"slices"
@@ -70,14 +71,24 @@ func EnableIPv4Forwarding() error {
 	return WriteValue(ipv4Forwarding, "1")
 }
 
-// IsUnforwarded reports whether the interface name exists, and its IPv4 forwarding is disabled.
-func IsUnforwarded(name string) bool { return readValue("ipv4/conf/"+name+"/forwarding") == "0" }
+// ReadIPv4Setting returns the setting of the interface name, or "" if there is no such interface.
+func ReadIPv4Setting(name, setting string) string {
+	return readValue("ipv4/conf/" + name + "/" + setting)
+}
 
-// ListUnforwardedInterfaces returns the interfaces, and possibly "default", whose IPv4 forwarding is disabled.
-func ListUnforwardedInterfaces() (names []string) {
+// WriteIPv4Setting changes the setting of the interface name. It succeeds if that interface is gone.
+func WriteIPv4Setting(name, setting, value string) error {
+	if err := WriteValue("ipv4/conf/"+name+"/"+setting, value); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// ListInterfaces returns the interfaces, and possibly "default" and "all", whose IPv4 setting has one of values.
+func ListInterfaces(setting string, values ...string) (names []string) {
 	interfaces, _ := os.ReadDir(rootDirectory + "ipv4/conf") // EnableIPv4Forwarding reports a missing /proc.
 	for _, entry := range interfaces {
-		if IsUnforwarded(entry.Name()) {
+		if slices.Contains(values, ReadIPv4Setting(entry.Name(), setting)) {
 			names = append(names, entry.Name())
 		}
 	}
@@ -90,20 +101,42 @@ func EnableIPv6Forwarding() error {
 	if readValue(ipv6Forwarding) == "1" {
 		return nil
 	}
-	interfaces, err := os.ReadDir(rootDirectory + "ipv6/conf")
-	if err != nil {
-		return err
-	}
-	uplinks := listDefaultRouteInterfaces()
-	for _, entry := range interfaces {
-		directory := "ipv6/conf/" + entry.Name()
-		// No container may become the host's router.
-		mayBeUplink := entry.Name() != "all" && entry.Name() != "default" && (!isContainerInterface(entry.Name()) || slices.Contains(uplinks, entry.Name()))
-		if mayBeUplink && readValue(directory+"/accept_ra") == "1" && readValue(directory+"/forwarding") == "0" {
-			_ = WriteValue(directory+"/accept_ra", "2") // The interface may be gone.
+	for _, directory := range listDefaultAdvertisementSettings() {
+		value := "2"
+		if readValue(directory+"/forwarding") != "0" {
+			// The interface already ignores advertisements, which KeepRouterAdvertisements must not change.
+			value = "0"
 		}
+		_ = WriteValue(directory+"/accept_ra", value) // The interface may be gone.
 	}
 	return WriteValue(ipv6Forwarding, "1")
+}
+
+// KeepRouterAdvertisements gives accept_ra=2 to the interfaces that were created after EnableIPv6Forwarding. It
+// writes nothing if another program has enabled forwarding, and so has ended advertisements on purpose. The
+// setting of the loopback interface, which has no other effect, distinguishes the two cases.
+func KeepRouterAdvertisements() {
+	if readValue("ipv6/conf/lo/accept_ra") != "2" {
+		return
+	}
+	for _, directory := range listDefaultAdvertisementSettings() {
+		_ = WriteValue(directory+"/accept_ra", "2") // The interface may be gone.
+	}
+}
+
+// listDefaultAdvertisementSettings returns the directory of each interface that has accept_ra=1 and may be an uplink.
+func listDefaultAdvertisementSettings() (directories []string) {
+	interfaces, _ := os.ReadDir(rootDirectory + "ipv6/conf") // The write of ipv6Forwarding reports a missing /proc.
+	uplinks := listDefaultRouteInterfaces()
+	for _, entry := range interfaces {
+		name := entry.Name()
+		// No container may become the host's router.
+		mayBeUplink := name != "all" && name != "default" && (!isContainerInterface(name) || slices.Contains(uplinks, name))
+		if mayBeUplink && readValue("ipv6/conf/"+name+"/accept_ra") == "1" {
+			directories = append(directories, "ipv6/conf/"+name)
+		}
+	}
+	return directories
 }
 
 // listDefaultRouteInterfaces reads only IPv4 routes, which no container can advertise.

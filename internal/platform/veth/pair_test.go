@@ -126,7 +126,7 @@ func TestIPv6ForwardingKeepsRouterAdvertisementsOnlyOnUplinks(t *testing.T) {
 		ip link add uplink type veth peer name vethother; ip link add static type veth peer name routing
 		echo 0 >static/accept_ra; echo 1 >routing/forwarding`)
 	f.attachPair(testAddresses)
-	require.Equal(t, "2 1 0 1 1 1", f.runOnHost("for name in uplink vethother static routing default all; do cat ipv6/conf/$name/accept_ra; done"))
+	require.Equal(t, "2 1 0 0 1 1", f.runOnHost("for name in uplink vethother static routing default all; do cat ipv6/conf/$name/accept_ra; done"))
 }
 
 func TestUplinkWithTheNameOfAContainerKeepsRouterAdvertisements(t *testing.T) {

@@ -1,7 +1,6 @@
 package routes
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,10 +24,6 @@ const maxRepairSpacing = time.Second
 // uplinkSampleCount is the number of route lookups per block. A dump of all routes would delay the firewall's repair.
 const uplinkSampleCount = 16
 
-// establishedUplinkAge is how long an uplink must have forwarded before that is restored. Until a routing
-// daemon has converged, a wider route can lead through a management interface, whose forwarding must stay off.
-const establishedUplinkAge = time.Minute
-
 // forwarder keeps forwarding enabled and the masquerading rules installed.
 type forwarder struct {
 	config   Config
@@ -36,15 +31,13 @@ type forwarder struct {
 	foreign  firewall.Foreign
 	schedule schedule
 	policies policyChecker
-	// blocks, uplinks, problems and err are the input and the result of the latest update.
-	blocks   []netip.Prefix
-	uplinks  []routetable.Interface
-	problems []string
-	err      error
+	// blocks, uplinks and err are the input and the result of the latest update.
+	blocks  []netip.Prefix
+	uplinks []routetable.Uplink
+	err     error
 	// mayHaveUnmasqueradedFlows means that the latest update has had to install the rules.
 	mayHaveUnmasqueradedFlows bool
-	// forwardingSince has the time from which each uplink has been one, with its forwarding enabled.
-	forwardingSince map[routetable.Interface]time.Time
+	restrictedUplinks         relaxedInterfaces
 }
 
 func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix, foreign *firewall.Foreign) {
@@ -58,12 +51,16 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 		f.uplinks = uplinks
 		f.schedule.requestUpdate()
 	}
-	if !f.schedule.isDue() && slices.Equal(blocks, f.blocks) {
+	isDue := f.schedule.isDue() || !slices.Equal(blocks, f.blocks)
+	if isDue || changes.HasNewIPv6Link {
+		sysctl.KeepRouterAdvertisements()
+	}
+	if !isDue {
 		return
 	}
 	startTime := time.Now()
 	if f.blocks = blocks; len(blocks) > 0 {
-		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(f.isContainerRoute, f.config.Masquerades), f.checkUplinkForwarding())
+		f.err = errors.Join(f.updateFirewall(), sysctl.EnableIPv4Forwarding(), f.table.EnableInterfaceForwarding(f.isContainerRoute, f.config.Masquerades), f.restrictUplinks())
 	}
 	if slices.ContainsFunc(blocks, isIPv6) {
 		f.err = errors.Join(f.err, sysctl.EnableIPv6Forwarding())
@@ -82,28 +79,19 @@ func (f *forwarder) leavesBlocks(source, destination netip.Addr) bool {
 		!f.isContainerRoute(netip.PrefixFrom(destination, destination.BitLen()))
 }
 
-// checkUplinkForwarding restores the forwarding of each established uplink, and adds a problem for any other that has none.
-// In the mode All, every uplink of containers has a route that isContainerRoute selects.
-func (f *forwarder) checkUplinkForwarding() (err error) {
-	if f.config.Mode == All {
-		return nil
-	}
-	earlier := f.forwardingSince
-	f.forwardingSince = map[routetable.Interface]time.Time{}
+// restrictUplinks forwards only packets for containers on each uplink whose forwarding is still disabled. Its route
+// is wider than a block, so it may be a management interface that a routing daemon's routes will soon replace.
+func (f *forwarder) restrictUplinks() error {
+	var names []string
 	for _, uplink := range f.uplinks {
-		since, hasForwarded := earlier[uplink]
-		switch {
-		case !sysctl.IsUnforwarded(uplink.Name):
-		case hasForwarded && time.Since(since) >= establishedUplinkAge:
-			err = errors.Join(err, sysctl.WriteValue("ipv4/conf/"+uplink.Name+"/forwarding", "1"))
-		default:
-			f.problems = append(f.problems, fmt.Sprintf("forwarding is disabled on %s, through which the kernel routes to other hosts' containers; "+
-				"run `sysctl -w net/ipv4/conf/%[1]s/forwarding=1`, or route the blocks through another interface", uplink.Name))
-			continue
+		// In the mode All, every uplink of containers has a route that isContainerRoute selects.
+		if f.config.Mode != All {
+			names = append(names, uplink.Name)
 		}
-		f.forwardingSince[uplink] = cmp.Or(since, time.Now())
 	}
-	return err
+	return f.restrictedUplinks.update(forwardingRelaxation, names, func(rules firewall.Firewall, relaxed []string) error {
+		return rules.RestrictForwarding(relaxed, f.blocks)
+	})
 }
 
 // isContainerRoute is false for a route that is wider than a block, because narrower ones may take all containers' traffic.
@@ -115,7 +103,7 @@ func (f *forwarder) isContainerRoute(destination netip.Prefix) bool {
 }
 
 // listUplinks returns the interfaces that lead to other hosts, for evenly spaced addresses of the IPv4 blocks.
-func (f *forwarder) listUplinks(blocks []netip.Prefix) []routetable.Interface {
+func (f *forwarder) listUplinks(blocks []netip.Prefix) []routetable.Uplink {
 	var destinations []netip.Addr
 	for _, prefix := range slices.DeleteFunc(slices.Clone(blocks), isIPv6) {
 		for index := range uint64(uplinkSampleCount) {
@@ -131,7 +119,6 @@ func (f *forwarder) listUplinks(blocks []netip.Prefix) []routetable.Interface {
 }
 
 func (f *forwarder) updateFirewall() error {
-	f.problems = nil
 	f.policies.requestCheck(policyQuery{slices.Clone(f.blocks), f.describeTopology()})
 	rules, err := firewall.Open()
 	if err == nil {
@@ -152,7 +139,9 @@ func (f *forwarder) updateFirewall() error {
 func (f *forwarder) describeTopology() firewall.Topology {
 	topology := firewall.Topology{BridgeByBlock: map[netip.Prefix]firewall.Interface{}, HasRoutedContainer: hasRoutedContainer, Unrouted: f.foreign.Unrouted}
 	for _, uplink := range f.uplinks {
-		topology.Uplinks = append(topology.Uplinks, firewall.Interface(uplink))
+		if uplink.HasGateway {
+			topology.Uplinks = append(topology.Uplinks, firewall.Interface(uplink.Interface))
+		}
 	}
 	for _, prefix := range f.blocks {
 		if bridge, found := f.table.FindActiveBridge(prefix); found {

@@ -1,18 +1,16 @@
 package routes
 
 import (
-	"errors"
-	"fmt"
 	"net"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/firewall"
+	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/platform/netwatch"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/platform/routetable"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -35,48 +33,69 @@ func TestForwardingStaysDisabledOnAManagementInterface(t *testing.T) {
 	}
 }
 
-func TestForwardingReturnsOnTheSummaryRouteToOtherHosts(t *testing.T) {
-	var err error
-	if !isForwardingRestored(t, Config{Mode: Own}, "10.0.0.0/8") {
-		err = errors.New("forwarding is still disabled")
+func TestSummaryRouteForwardsOnlyToContainersAndOnlyWhileItLeadsToThem(t *testing.T) {
+	const readSetting = "cat /proc/sys/net/ipv4/conf/second/forwarding"
+	prerequisite.RequirePrograms(t, "nft", "busybox")
+	f := newFixture(t)
+	directory := t.TempDir()
+	router, inside := netnstest.Create(t, directory, "router"), netnstest.Create(t, directory, "inside")
+	f.runScript(`echo 1 >/proc/sys/net/ipv4/ip_forward
+		ip link add second up type veth peer name eth0 netns ` + router.Path + `; ip address add 198.51.100.1/24 dev second
+		ip link add inside up type veth peer name eth0 netns ` + inside.Path + `; ip address add 203.0.113.1/24 dev inside
+		ip route add 10.0.0.0/8 via 198.51.100.2; ip route add 10.64.0.9 dev inside
+		echo 0 >/proc/sys/net/ipv4/conf/second/forwarding`)
+	router.Run("sh", "-ec", "ip link set eth0 up; ip address add 198.51.100.2/24 dev eth0; ip route add default via 198.51.100.1")
+	inside.Run("sh", "-ec", `ip link set eth0 up; ip address add 203.0.113.2/24 dev eth0; ip address add 10.64.0.9 dev eth0
+		ip route add default via 203.0.113.1`)
+	canReach := func(address string) bool {
+		return router.Command("busybox", "ping", "-c1", "-W2", address).Run() == nil
 	}
-	knownbug.ExpectFailure(t, "K23", err)
+	// Each update has a new forwarder, as after a restart.
+	update := func() {
+		forwarding := forwarder{config: Config{Mode: Own}, table: f.table}
+		forwarding.updateForwarding(netwatch.Changes{}, parsePrefixes("10.64.0.0/12"), nil)
+		require.NoError(t, forwarding.err)
+	}
+
+	update()
+	require.True(t, canReach("10.64.0.9"))
+	require.False(t, canReach("203.0.113.2"), "the host must not become a router for other addresses")
+
+	f.runScript("ip route add 10.64.0.0/12 via 192.0.2.100")
+	update()
+	require.Equal(t, "0\n", f.runScript(readSetting+"; nft list ruleset"), "a routing daemon has converged")
+
+	f.runScript("ip route delete 10.64.0.0/12")
+	update()
+	f.runScript("echo 1 >/proc/sys/net/ipv4/conf/second/forwarding")
+	update()
+	require.True(t, canReach("203.0.113.2"), "the operator has enabled forwarding")
 }
 
 func TestRecreatedUplinkKeepsRouterAdvertisements(t *testing.T) {
-	const createUplink, readSetting = "ip link add br0 up type bridge; ip route add default dev br0", "cat /proc/sys/net/ipv6/conf/br0/accept_ra"
-	f := newFixture(t)
-	f.runScript("cd /proc/sys/net/ipv6/conf; echo 0 >all/forwarding; echo 1 >default/accept_ra; " + createUplink)
-	forwarding, blocks := forwarder{config: Config{Mode: Own}, table: f.table}, append(parsePrefixes("10.32.0.0/12"), parsePrefixes("fd00:32::/64")...)
-	forwarding.updateForwarding(netwatch.Changes{}, blocks, nil)
-	require.Equal(t, "2\n", f.runScript(readSetting))
-	f.runScript("ip link delete br0; " + createUplink)
-	forwarding.schedule = schedule{}
-	forwarding.updateForwarding(netwatch.Changes{HasForwardingChanged: true}, blocks, nil)
-	var violation error
-	if f.runScript(readSetting) != "2\n" {
-		violation = errors.New("the uplink ignores router advertisements")
-	}
-	knownbug.ExpectFailure(t, "N403", violation)
-}
-
-func TestForwardingReturnsOnAnEstablishedUplinkAndIsReportedOnAnother(t *testing.T) {
-	for age, isRestored := range map[time.Duration]bool{0: false, establishedUplinkAge: true} {
-		t.Run(age.String(), func(t *testing.T) {
+	const createLinks = "ip link add br0 up type bridge; ip link add cali1 up type bridge"
+	const readSettings = "cd /proc/sys/net/ipv6/conf; cat br0/accept_ra cali1/accept_ra"
+	for initialForwarding, expected := range map[string]string{"0": "2\n1\n", "1": "1\n1\n"} {
+		t.Run("forwarding="+initialForwarding, func(t *testing.T) {
 			f := newFixture(t)
-			f.runScript("echo 1 >/proc/sys/net/ipv4/ip_forward; ip route add 10.0.0.0/8 via 192.0.2.100")
-			forwarding, blocks := forwarder{config: Config{Mode: Own}, table: f.table}, parsePrefixes("10.64.0.0/12")
+			f.runScript("cd /proc/sys/net/ipv6/conf; echo " + initialForwarding + " >all/forwarding; " + createLinks)
+			forwarding, blocks := forwarder{config: Config{Mode: Own}, table: f.table}, parsePrefixes("fd00:32::/64")
 			forwarding.updateForwarding(netwatch.Changes{}, blocks, nil)
-			require.Empty(t, forwarding.problems)
-			for uplink, since := range forwarding.forwardingSince {
-				forwarding.forwardingSince[uplink] = since.Add(-age)
+			require.Equal(t, expected, f.runScript(readSettings))
+
+			f.runScript("ip link delete br0; ip link delete cali1")
+			notifications := make(chan struct{}, 100)
+			watcher, err := netwatch.Start(routetable.Protocol, func() { notifications <- struct{}{} })
+			require.NoError(t, err)
+			defer watcher.Close()
+			f.runScript(createLinks + "; ip link set switch master br0")
+			var changes netwatch.Changes
+			for !changes.HasNewIPv6Link {
+				<-notifications
+				changes = watcher.TakeChanges()
 			}
-			f.runScript("echo 0 >/proc/sys/net/ipv4/conf/uplink/forwarding")
-			forwarding.schedule = schedule{}
-			forwarding.updateForwarding(netwatch.Changes{HasForwardingChanged: true}, blocks, nil)
-			require.NoError(t, forwarding.err)
-			require.Equal(t, isRestored, f.runScript("cat /proc/sys/net/ipv4/conf/uplink/forwarding") == "1\n")
-			require.Equal(t, !isRestored, strings.Contains(fmt.Sprint(forwarding.problems), "forwarding is disabled on uplink"))
+			forwarding.updateForwarding(netwatch.Changes{HasNewIPv6Link: true}, blocks, nil)
+			require.Equal(t, expected, f.runScript(readSettings))
 		})
 	}
 }

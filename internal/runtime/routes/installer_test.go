@@ -3,17 +3,15 @@ package routes
 import (
 	"net/netip"
 	"os/exec"
-	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/platform/netwatch"
 	"ringlet/internal/platform/routetable"
-	"ringlet/internal/testing/prerequisite"
 )
 
 const localRoute, peerRoute = "blackhole 10.32.1.0/24", "10.32.2.0/24 via 192.0.2.2"
@@ -29,9 +27,7 @@ type fixture struct {
 func parsePrefixes(text string) []netip.Prefix { return []netip.Prefix{netip.MustParsePrefix(text)} }
 
 func newFixture(t *testing.T) *fixture {
-	prerequisite.RequireRoot(t)
-	runtime.LockOSThread() // The thread, and so its namespace, ends with the test.
-	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
+	netnstest.IsolateThread(t)
 	f := &fixture{t: t, ownership: Ownership{IsKnown: true, SelfID: "local", Blocks: parsePrefixes("10.32.0.0/16"), Scope: routetable.Everything, Hosts: []api.HostRoutes{
 		{Host: api.Host{ID: "local"}, Endpoint: "192.0.2.1:6790", CIDRs: parsePrefixes("10.32.1.0/24")},
 		{Host: api.Host{ID: "peer"}, Endpoint: "192.0.2.2:6790", CIDRs: parsePrefixes("10.32.2.0/24")},
