@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/planning"
@@ -30,14 +31,14 @@ func (d *Daemon) SaveSnapshot() error { return d.current.Load().saveSnapshot() }
 
 // AllocateWithoutSync only appends an allocation to the log.
 func (d *Daemon) AllocateWithoutSync(id string) error {
-	_, err := d.current.Load().node.Allocator.Allocate(id)
+	_, err := d.current.Load().node.Allocator.Allocate(allocator.Request{ID: id})
 	return err
 }
 
 // SyncAfterDeadline allocates for id, and syncs as a request that has already used up its time.
 func (d *Daemon) SyncAfterDeadline(id string) error {
 	i := d.current.Load()
-	allocation, err := i.node.Allocator.Allocate(id)
+	allocation, err := i.node.Allocator.Allocate(allocator.Request{ID: id})
 	if err != nil {
 		return err
 	}

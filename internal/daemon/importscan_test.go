@@ -42,7 +42,7 @@ func newScanFixture(t *testing.T, kind allocator.Kind, namespace allocator.Names
 		local.Adopt(block.NewSpan(2, 3))
 		f.node.Gate.Start()
 	})
-	allocation, err := local.Allocate("web")
+	allocation, err := local.Allocate(allocator.Request{ID: "web"})
 	require.NoError(t, err)
 	local.SetAttributes(allocation, allocator.Attributes{Kind: kind, Namespace: namespace})
 	return f

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 )
 
@@ -15,9 +16,9 @@ func TestFlowOwnersOutlastACrashUntilTheirRemoval(t *testing.T) {
 	directory := t.TempDir()
 	var crashed, restarted staleFlows
 	crashed.loadOwners(directory)
-	reused, err := local.Allocate("new")
+	reused, err := local.Allocate(allocator.Request{ID: "new"})
 	require.NoError(t, err)
-	reloaded, err := local.Allocate("reloaded")
+	reloaded, err := local.Allocate(allocator.Request{ID: "reloaded"})
 	require.NoError(t, err)
 	for offset, id := range map[block.Offset]string{reused.Offset: "old", reloaded.Offset: "reloaded", movedOffset: "moved", otherPlanOffset: ""} {
 		crashed.addOwner(offset, id)

@@ -43,7 +43,7 @@ func TestFlowsEndEarlyOnlyOnANearlyFullHost(t *testing.T) {
 func TestImmediateReuseDoesNotWaitForAConntrackDump(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		flows, local := newFlowFixture(t, 1)
-		allocation, err := local.Allocate("new")
+		allocation, err := local.Allocate(allocator.Request{ID: "new"})
 		require.NoError(t, err)
 		// The timer simulates the dump of a table with 100,000 flows.
 		dump := time.AfterFunc(200*time.Millisecond, func() {

@@ -206,7 +206,7 @@ func (r *replay) startContainer(target *host, isMeasured bool) *container {
 	// Like the daemon's request handlers, this bypasses the event loop while the
 	// host has space. It omits the fsync, which makes a week affordable.
 	if target.isResponsive() {
-		if allocation, err := target.Node.Allocator.Allocate(id); err == nil {
+		if allocation, err := target.Node.Allocator.Allocate(allocator.Request{ID: id}); err == nil {
 			if isMeasured {
 				r.recordStart(allocation.Offset, 0, nil)
 			}

@@ -1,4 +1,5 @@
-// Package allocator assigns the addresses that a host has adopted to containers.
+// Package allocator assigns the addresses that a host has adopted to containers, and logs each change.
+// Package hold says which addresses it may use, and package quarantine when a released one is free again.
 //
 // It is the only protocol component that is safe for concurrent use. Requests
 // call it directly, under its own mutex, so gossip, merges and snapshots on the
@@ -7,31 +8,22 @@
 package allocator
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/hold"
+	"ringlet/internal/core/quarantine"
 )
 
-// Errors of Allocate and Claim.
-var (
-	// ErrNotReady means that the Mode forbids the request.
-	ErrNotReady = errors.New("the host is not ready to allocate")
-	// ErrNoSpace means that the host has no free address.
-	ErrNoSpace = errors.New("the host has no free address")
-	// ErrNotOwned means that the host has not adopted the requested address.
-	ErrNotOwned = errors.New("the host does not own the address")
-	// ErrAddressInUse means that another ID holds the requested address.
-	ErrAddressInUse = errors.New("the address is in use")
-	// ErrIDInUse means that the ID already holds a different address.
-	ErrIDInUse = errors.New("the ID already holds another address")
-	// ErrReserved means that the requested address is never allocated.
-	ErrReserved = errors.New("the address is never allocated")
+// The types that describe the holder of an Allocation.
+type (
+	Attributes = container.Attributes
+	Boot       = container.Boot
+	Namespace  = container.Namespace
 )
 
 // Mode selects the new allocations that are allowed. Repeated requests, lookups
@@ -70,58 +62,58 @@ type Allocation struct {
 
 // Allocator holds a host's adopted addresses and its allocations.
 type Allocator struct {
-	plan       atomic.Pointer[block.Plan]
-	reuseDelay time.Duration
-	loop       env.Loop
-	log        env.Appender
+	// Quarantine shares the allocator's mutex.
+	*quarantine.Quarantine
 
-	mutex    sync.Mutex
-	mode     Mode
-	history  history
-	byID     map[string]*Allocation
-	byOffset map[block.Offset]*Allocation
-	// owned holds the adopted addresses, and held the allocated ones. held is a
-	// subset of owned unless Revoke has been called.
-	owned, held block.Set
-	// unavailable holds the reserved and the static addresses of the plan, and the keys of listedHolders. They are never in free.
-	unavailable block.Set
-	// listedHolders is the argument of SetListedHolders.
+	plan         atomic.Pointer[block.Plan]
+	lastRevision atomic.Uint64
+	loop         env.Loop
+	log          env.Appender
+
+	// mutex guards all later fields.
+	mutex sync.Mutex
+	mode  Mode
+	boot  Boot
+	// byID and byOffset have the same allocations, whose offsets are those of hold.Allocated.
+	// The host owns those offsets, except after Revoke or InheritAllocation.
+	byID        map[string]*Allocation
+	byOffset    map[block.Offset]*Allocation
+	holds       *hold.Table
+	quarantined *quarantine.List
+	// listedHolders names the host that uses each offset of hold.ListedHolder.
 	listedHolders map[block.Offset]string
-	// static holds the static addresses of the plan, and pinned the owned ones whose latest holder requested them.
-	static, pinned block.Set
-	// requested holds the addresses that are pinned once the host adopts them.
-	requested delayQueue
-	// deferred holds the addresses of SetDeferred that have been neither allocated nor given up since.
-	deferred    block.Set
+	// requestedAt has the loop time of the latest PinOnAdoption of each offset.
+	requestedAt map[block.Offset]*time.Duration
+	// hasDeferral means that the host defers addresses, even if none of them is left.
 	hasDeferral bool
-	// retained holds the argument of SetRetained.
-	retained block.Set
+	// awaitsGrants makes ordinary requests skip hold.TierDeferred.
+	awaitsGrants bool
+	packing      packing
 
-	free            freeList
-	packing         packing
-	lastSequence    uint64
-	lastRevision    atomic.Uint64
-	createdCount    uint64
-	watch           watch
-	changes         changeCounter
-	buffer          []byte
-	gated           gatedSet
-	boot            Boot
-	savesAttributes bool
-	// observeRequest is the argument of SetRequestObserver.
-	observeRequest func(id string)
+	lastSequence uint64
+	buffer       []byte
+	changes      changeCounter
+	createdCount uint64
+	watch        watch
+	history      history
 }
 
 // New returns a Closed allocator without addresses. A released address is not
 // reused for reuseDelay while any other address is free.
 func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env.Appender) *Allocator {
 	a := &Allocator{
-		reuseDelay: reuseDelay,
-		loop:       loop,
-		log:        log,
-		byID:       make(map[string]*Allocation),
-		byOffset:   make(map[block.Offset]*Allocation),
+		loop:        loop,
+		log:         log,
+		byID:        make(map[string]*Allocation),
+		byOffset:    make(map[block.Offset]*Allocation),
+		holds:       hold.NewTable(reuseDelay),
+		requestedAt: make(map[block.Offset]*time.Duration),
 	}
+	a.Quarantine, a.quarantined = quarantine.New(quarantine.Config{
+		Mutex: &a.mutex, Loop: loop, Holds: a.holds,
+		GetBoot: func() Boot { return a.boot }, IsClosed: func() bool { return a.mode == Closed },
+		LogPass: a.logPass, HandleScanEnd: a.checkWatch,
+	})
 	a.SetPlan(block.NewPlan(addresses))
 	return a
 }
@@ -140,196 +132,14 @@ func (a *Allocator) SetMode(mode Mode) {
 	a.mode = mode
 }
 
-// CloseIfEmpty atomically selects Closed if no address is allocated or
-// gated, except the gated ones of ignored. It returns the count of those that are.
+// CloseIfEmpty atomically selects Closed if no address is allocated or quarantined,
+// except the quarantined ones of ignored. It returns the count of those that are.
 func (a *Allocator) CloseIfEmpty(ignored *block.Set) int {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	count := len(a.byID) + a.gated.offsets.Count() - int(a.gated.offsets.AndCardinality(&ignored.Bitmap))
+	count := len(a.byID) + a.holds.GetHeld(hold.Quarantined).CopyDifference(ignored).Count()
 	if count == 0 {
 		a.mode = Closed
 	}
 	return count
-}
-
-// Allocate returns the address that id holds, assigning one if it holds none:
-// one whose reuse delay has ended, or else the least recently released. It never assigns a pinned one.
-func (a *Allocator) Allocate(id string) (Allocation, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if existing := a.byID[id]; existing != nil {
-		return a.markRequested(existing), nil
-	}
-	if err := a.checkOpen(); err != nil {
-		return Allocation{}, err
-	}
-	offset, found := a.selectNext()
-	if !found {
-		a.requestScanForShortage()
-		return Allocation{}, ErrNoSpace
-	}
-	return a.createAllocation(id, offset), nil
-}
-
-func (a *Allocator) checkOpen() error {
-	switch {
-	case a.mode != Open:
-		return ErrNotReady
-	case a.gated.isUnscanned:
-		return errUnscanned
-	default:
-		return nil
-	}
-}
-
-// AllocateIn is Allocate for a caller that can use only the addresses of allowed.
-func (a *Allocator) AllocateIn(id string, allowed *block.Set) (Allocation, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if existing := a.byID[id]; existing != nil {
-		return a.markRequested(existing), nil
-	}
-	if err := a.checkOpen(); err != nil {
-		return Allocation{}, err
-	}
-	if offset, found := a.free.selectNextIn(allowed, a.loop.Now()); found {
-		return a.createAllocation(id, offset), nil
-	}
-	if a.gated.offsets.Intersects(&allowed.Bitmap) {
-		return Allocation{}, fmt.Errorf("%w, and has a released one, but %w while an interface may have it", ErrNoSpace, ErrGated)
-	}
-	return Allocation{}, ErrNoSpace
-}
-
-// Claim assigns the address at offset to id. It ignores the reuse delay.
-func (a *Allocator) Claim(id string, offset block.Offset) (Allocation, error) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.claimOffset(id, offset)
-}
-
-func (a *Allocator) claimOffset(id string, offset block.Offset) (Allocation, error) {
-	existing, holder := a.byID[id], a.byOffset[offset]
-	switch {
-	case existing != nil && existing == holder:
-		return a.markRequested(existing), nil
-	case a.Plan().IsReserved(offset):
-		return Allocation{}, a.explainReserved(offset)
-	case holder != nil:
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrAddressInUse, holder.ID, a.Plan().ToAddress(offset))
-	case existing != nil:
-		return Allocation{}, fmt.Errorf("%w: %q holds %s", ErrIDInUse, id, a.Plan().ToAddress(existing.Offset))
-	case a.mode == Closed:
-		return Allocation{}, ErrNotReady
-	case !a.owned.Contains(offset):
-		return Allocation{}, ErrNotOwned
-	}
-	if err := cmp.Or(a.checkListedHolder(id, offset), a.checkGate(id, offset)); err != nil {
-		return Allocation{}, err
-	}
-	return a.createAllocation(id, offset), nil
-}
-
-// Release gates the address that id holds, if any. It returns the sequence
-// number to sync before replying; for an unknown id that covers a concurrent
-// release of the same id.
-func (a *Allocator) Release(id string) (sequence uint64, released bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	existing := a.byID[id]
-	if existing != nil {
-		a.releaseAllocation(existing)
-	}
-	return a.lastSequence, existing != nil
-}
-
-// ReleaseIfUnchanged is Release, unless id has been requested again since the
-// caller read revision. Garbage collection uses it, as does the rollback of an
-// allocation whose sync failed.
-func (a *Allocator) ReleaseIfUnchanged(id string, revision uint64) (sequence uint64, released bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	existing := a.byID[id]
-	if existing == nil || existing.Revision != revision {
-		return a.lastSequence, false
-	}
-	a.releaseAllocation(existing)
-	return a.lastSequence, true
-}
-
-func (a *Allocator) createAllocation(id string, offset block.Offset) Allocation {
-	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
-	result := a.applyAssign(id, offset)
-	result.IsNew = true
-	a.recordEvent(a.byOffset[offset], Allocated)
-	a.createdCount++
-	a.requestScanIfNeeded()
-	a.checkWatch()
-	return result
-}
-
-func (a *Allocator) releaseAllocation(allocation *Allocation) {
-	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
-	a.applyRelease(allocation.Offset)
-	a.recordEvent(allocation, Released)
-	a.checkWatch()
-}
-
-// applyAssign makes id the holder of offset, replacing any previous holder.
-func (a *Allocator) applyAssign(id string, offset block.Offset) Allocation {
-	if previous := a.byOffset[offset]; previous != nil {
-		delete(a.byID, previous.ID)
-	}
-	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence, FirstRevision: a.lastRevision.Load() + 1}
-	allocation.Kind = getDefaultKind(id)
-	a.byID[id], a.byOffset[offset] = allocation, allocation
-	a.held.Add(offset)
-	a.pinned.Remove(offset)
-	a.deferred.Remove(offset)
-	a.gated.removeOffset(offset)
-	a.free.removeOffset(offset)
-	return a.markRequested(allocation)
-}
-
-// applyRelease removes the holder of offset, if any, and gates the address.
-func (a *Allocator) applyRelease(offset block.Offset) {
-	allocation := a.byOffset[offset]
-	if allocation == nil {
-		a.gateReleased(&Allocation{Offset: offset})
-		return
-	}
-	delete(a.byID, allocation.ID)
-	delete(a.byOffset, offset)
-	a.held.Remove(offset)
-	a.gateReleased(allocation)
-}
-
-// freeOffset starts the reuse delay of an address that is on no interface.
-func (a *Allocator) freeOffset(offset block.Offset) {
-	now, delays := a.loop.Now(), &a.free.withheld
-	delays.removeExpired(now, nil)
-	switch {
-	case !a.owned.Contains(offset):
-		return
-	case a.unavailable.Contains(offset):
-	case a.pinned.Contains(offset):
-		a.free.pinned.Add(offset)
-	case a.deferred.Contains(offset):
-		a.free.deferred.Add(offset)
-	default:
-		a.free.removeOffset(offset)
-		delays = &a.free.delayQueue
-	}
-	delays.addDelayed(offset, now+a.reuseDelay)
-}
-
-func (a *Allocator) markRequested(allocation *Allocation) Allocation {
-	a.gated.started.Remove(allocation.Offset)
-	a.gated.unrequested.Remove(allocation.Offset)
-	allocation.Revision = a.lastRevision.Add(1)
-	allocation.RequestedAt = a.loop.Now()
-	if a.observeRequest != nil {
-		a.observeRequest(allocation.ID)
-	}
-	return *allocation
 }

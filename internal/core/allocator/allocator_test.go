@@ -29,9 +29,17 @@ type fixture struct {
 	*Allocator
 	now     time.Duration
 	entries []logEntry
+	// onClockRead, if not nil, is called each time that the allocator reads the time.
+	onClockRead func()
 }
 
-func (f *fixture) Now() time.Duration   { return f.now }
+func (f *fixture) Now() time.Duration {
+	if f.onClockRead != nil {
+		f.onClockRead()
+	}
+	return f.now
+}
+
 func (f *fixture) Post(callback func()) { callback() }
 
 func (f *fixture) Append(kind env.EntryKind, payload []byte) uint64 {
@@ -53,7 +61,7 @@ func newFixture(t testing.TB, adopted ...block.Span) *fixture {
 
 func (f *fixture) allocateOffset(t *testing.T, id string) int {
 	t.Helper()
-	allocation, err := f.Allocate(id)
+	allocation, err := f.Allocate(Request{ID: id})
 	require.NoError(t, err)
 	return int(allocation.Offset)
 }
@@ -71,13 +79,13 @@ func (f *fixture) describeState() string {
 
 func TestRepeatedRequestReturnsTheSameAddressAndSequence(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
-	first, err := f.Allocate("a")
+	first, err := f.Allocate(Request{ID: "a"})
 	require.NoError(t, err)
 	f.SetMode(Closed)
-	second, err := f.Allocate("a")
+	second, err := f.Allocate(Request{ID: "a"})
 	require.NoError(t, err)
 	require.Equal(t, []any{uint32(2), first.Sequence, true, false}, []any{second.Offset, second.Sequence, first.IsNew, second.IsNew})
-	_, err = f.Allocate("b")
+	_, err = f.Allocate(Request{ID: "b"})
 	require.ErrorIs(t, err, ErrNotReady)
 }
 
@@ -98,22 +106,22 @@ func TestReuseOrder(t *testing.T) {
 func TestClaimErrors(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
 	f.SetMode(ClaimsOnly)
-	_, err := f.Claim("a", 5)
+	_, err := f.Allocate(Request{ID: "a", IsClaim: true, Offset: 5})
 	require.NoError(t, err)
 	for _, test := range []struct {
 		id       string
 		offset   block.Offset
 		expected error
 	}{{"a", 5, nil}, {"b", 5, ErrAddressInUse}, {"a", 6, ErrIDInUse}, {"b", 1, ErrReserved}, {"b", 8, ErrNotOwned}} {
-		_, err := f.Claim(test.id, test.offset)
+		_, err := f.Allocate(Request{ID: test.id, IsClaim: true, Offset: test.offset})
 		require.ErrorIs(t, err, test.expected)
 	}
 }
 
 func TestConditionalOperationsFailAfterARepeatedRequest(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
-	stale, _ := f.Allocate("a")
-	current, _ := f.Allocate("a")
+	stale, _ := f.Allocate(Request{ID: "a"})
+	current, _ := f.Allocate(Request{ID: "a"})
 	_, released := f.ReleaseIfUnchanged("a", stale.Revision)
 	require.False(t, released)
 	_, released = f.ReleaseIfUnchanged("a", current.Revision)
@@ -130,7 +138,7 @@ func TestRevokedAddressStaysHeldAndIsNeverFreed(t *testing.T) {
 	f.Release("a")
 	f.Adopt(block.NewSpan(11, 12))
 	require.Empty(t, f.ListUnowned())
-	_, err := f.Allocate("c")
+	_, err := f.Allocate(Request{ID: "c"})
 	require.ErrorIs(t, err, ErrNoSpace)
 }
 
@@ -154,7 +162,7 @@ func TestConcurrentAllocationsAndGrantsAreDisjoint(t *testing.T) {
 	}
 	for index := range uint32(250) {
 		workers.Go(func() {
-			if allocation, err := f.Allocate(fmt.Sprint(index)); err == nil {
+			if allocation, err := f.Allocate(Request{ID: fmt.Sprint(index)}); err == nil {
 				recordOffset(allocation.Offset)
 			}
 			if f.Relinquish(block.NewSpan(index+8, index+9)) {
@@ -183,12 +191,12 @@ func TestLogAndSnapshotReproduceRandomHistories(t *testing.T) {
 			case 3:
 				f.Revoke(block.NewSpan(first, first+1))
 			case 4:
-				_, _ = f.Claim(id, first)
+				_, _ = f.Allocate(Request{ID: id, IsClaim: true, Offset: first})
 			case 5:
 				existing, _ := f.LookupID(id)
 				f.ReleaseIfUnchanged(id, existing.Revision)
 			case 6:
-				_, _ = f.Allocate(id)
+				_, _ = f.Allocate(Request{ID: id})
 			default:
 				f.Release(id)
 			}

@@ -1,20 +1,20 @@
 package allocator
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
 )
 
-var webAttributes = Attributes{Name: "default/web", Namespace: Namespace{Path: "/run/netns/web", Inode: 7, Cookie: 70}, Kind: KindImported}
+var webAttributes = Attributes{Name: "default/web", Namespace: Namespace{Path: "/run/netns/web", Inode: 7, Cookie: 70}, Kind: container.KindImported}
 
 func (f *fixture) allocateWithAttributes(t *testing.T, id string, attributes Attributes) Allocation {
-	allocation, err := f.Allocate(id)
+	allocation, err := f.Allocate(Request{ID: id})
 	require.NoError(t, err)
 	return f.SetAttributes(allocation, attributes)
 }
@@ -28,11 +28,7 @@ func (f *fixture) restoreInBoot(t *testing.T, boot Boot) []*fixture {
 		restored := newFixture(t)
 		restored.EnableGate(func(bool) {})
 		for _, entry := range entries {
-			if entry.kind&env.ComponentMask == env.AttributeEntries {
-				require.NoError(t, restored.RestoreAttributes(entry.kind, entry.payload))
-			} else {
-				require.NoError(t, restored.Restore(entry.kind, entry.payload))
-			}
+			require.NoError(t, restored.Restore(entry.kind, entry.payload))
 		}
 		restored.SetBoot(boot)
 		all = append(all, restored)
@@ -43,8 +39,7 @@ func (f *fixture) restoreInBoot(t *testing.T, boot Boot) []*fixture {
 func TestAttributesAndBootsSurviveARestart(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
 	f.SetBoot(1)
-	f.allocateWithAttributes(t, "before saving", webAttributes)
-	f.SaveAttributes()
+	f.allocateWithAttributes(t, "first boot", webAttributes)
 	f.allocateWithAttributes(t, "returning", webAttributes)
 	f.SetBoot(2)
 	f.allocateWithAttributes(t, "returning", Attributes{})
@@ -53,8 +48,8 @@ func TestAttributesAndBootsSurviveARestart(t *testing.T) {
 	f.allocateWithAttributes(t, "plain", Attributes{})
 	for _, restored := range f.restoreInBoot(t, 3) {
 		for id, expected := range map[string]storedAttributes{
-			"before saving": {Attributes: webAttributes, Boot: 1}, "returning": {Attributes: Attributes{Name: webAttributes.Name, Kind: KindImported}, Boot: 2},
-			"repeated": {Attributes: webAttributes, Boot: 2}, "plain": {Attributes: Attributes{Kind: KindPlain}, Boot: 2},
+			"first boot": {Attributes: webAttributes, Boot: 1}, "returning": {Attributes: Attributes{Name: webAttributes.Name, Kind: container.KindImported}, Boot: 2},
+			"repeated": {Attributes: webAttributes, Boot: 2}, "plain": {Attributes: Attributes{Kind: container.KindPlain}, Boot: 2},
 		} {
 			allocation, _ := restored.LookupID(id)
 			require.Equal(t, expected, storedAttributes{Attributes: allocation.Attributes, Boot: allocation.Boot}, id)
@@ -62,15 +57,10 @@ func TestAttributesAndBootsSurviveARestart(t *testing.T) {
 	}
 }
 
-func TestLogHasOnlyVersion1EntriesUntilSaveAttributes(t *testing.T) {
+// A log of cluster version 1 has no boot.
+func TestUnknownBootCountsAsTheCurrentOne(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
-	f.SetBoot(1)
-	f.allocateWithAttributes(t, "web", webAttributes)
-	f.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { f.Append(kind, payload) })
-	require.False(t, slices.ContainsFunc(f.entries, func(entry logEntry) bool { return entry.kind&env.ComponentMask != env.AllocatorEntries }))
-
-	f = newFixture(t, block.NewSpan(0, 8))
-	f.allocateWithAttributes(t, "web", webAttributes)
+	f.allocateOffset(t, "web")
 	for _, restored := range f.restoreInBoot(t, 2) {
 		allocation, _ := restored.LookupID("web")
 		require.Equal(t, Boot(2), allocation.Boot, "an unknown boot must not look like an earlier one")
@@ -80,11 +70,10 @@ func TestLogHasOnlyVersion1EntriesUntilSaveAttributes(t *testing.T) {
 func TestKindIsThatOfTheFirstRequest(t *testing.T) {
 	const holdID, dockerID = "releasing/10.0.0.2/7/run/netns/web", "docker/ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	f := newFixture(t, block.NewSpan(0, 8))
-	f.SaveAttributes()
-	expected := map[string]Kind{holdID: KindPlain, dockerID: KindPlain, "cni/web": KindPlain, "cni/pods/web/eth0": KindCNI}
+	expected := map[string]container.Kind{holdID: container.KindPlain, dockerID: container.KindPlain, "cni/web": container.KindPlain, "cni/pods/web/eth0": container.KindCNI}
 	for id := range expected {
-		f.allocateWithAttributes(t, id, Attributes{Kind: SelectAPIKind(id, false)})
-		f.allocateWithAttributes(t, id, Attributes{Kind: KindDocker})
+		f.allocateWithAttributes(t, id, Attributes{Kind: container.SelectAPIKind(id, false)})
+		f.allocateWithAttributes(t, id, Attributes{Kind: container.KindDocker})
 	}
 	for _, restored := range f.restoreInBoot(t, 1) {
 		for id, kind := range expected {
@@ -95,13 +84,13 @@ func TestKindIsThatOfTheFirstRequest(t *testing.T) {
 }
 
 func TestKindOfALogWithoutKinds(t *testing.T) {
-	for id, expected := range map[string]Kind{
-		"releasing/10.0.0.2/7/run/netns/web": KindVersion1Hold, "releasing/web-1": KindPlain,
-		"docker/ABCDEFGHIJKLMNOPQRSTUVWXYZ": KindDocker, "docker/web": KindPlain, "shop/web": KindImported,
+	for id, expected := range map[string]container.Kind{
+		"releasing/10.0.0.2/7/run/netns/web": container.KindVersion1Hold, "releasing/web-1": container.KindPlain,
+		"docker/ABCDEFGHIJKLMNOPQRSTUVWXYZ": container.KindDocker, "docker/web": container.KindPlain, "shop/web": container.KindImported,
 	} {
 		f := newFixture(t, block.NewSpan(0, 8))
 		require.NoError(t, f.Restore(entryAssign, encodeAssignment(nil, id, 2)))
-		require.NoError(t, f.RestoreAttributes(entryAttributes, append(encodeOffset(nil, 2), codec.Encode(storedAttributes{IsImported: expected == KindImported})...)))
+		require.NoError(t, f.Restore(entryAttributes, append(encodeOffset(nil, 2), codec.Encode(storedAttributes{IsImported: expected == container.KindImported})...)))
 		allocation, _ := f.LookupID(id)
 		require.Equal(t, expected, allocation.Kind, id)
 	}

@@ -1,30 +1,26 @@
 package allocator
 
-import "ringlet/internal/core/block"
+import (
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
+)
 
-// SetDeferred replaces the set of deferred addresses by spans, which the host may adopt later. A request gets one of
-// those only if no other unpinned address is free. That ends its deferral. It is not durable.
+// SetDeferred replaces the holds of hold.Deferred by spans, which the host may adopt later.
 func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.deferred, a.hasDeferral = *block.NewSet(spans...), len(spans) > 0
-	free := a.deferred.CopyIntersection(&a.free.ready)
-	free.Or(&a.free.deferred.Bitmap)
-	free.Or(&a.deferred.CopyIntersection(&a.free.delayed).Bitmap)
-	a.free.ready.AndNot(&free.Bitmap)
-	a.free.moveDelays(free, &a.free.withheld)
-	a.free.deferred = block.Set{}
-	a.freeOffsets(free)
+	a.hasDeferral = len(spans) > 0
+	a.holds.ReplaceHolds(hold.Deferred, block.NewSet(spans...))
 	a.checkWatch()
 }
 
-// SetAwaitingGrants selects whether Allocate and AllocateIn return ErrNoSpace instead of a deferred address.
+// SetAwaitingGrants selects whether Allocate returns ErrNoSpace instead of a deferred address.
 // A change fires the watch of WatchFreeCount, so that the queued requests are tried again.
 func (a *Allocator) SetAwaitingGrants(awaitsGrants bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.free.awaitsGrants != awaitsGrants && a.watch.callback != nil {
+	if a.awaitsGrants != awaitsGrants && a.watch.callback != nil {
 		a.fireWatch()
 	}
-	a.free.awaitsGrants = awaitsGrants
+	a.awaitsGrants = awaitsGrants
 }

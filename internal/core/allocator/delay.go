@@ -15,25 +15,22 @@ type Delay struct {
 	Spans            []block.Span
 }
 
-// ListDelays returns those of selected that are free and in their reuse delay, oldest first.
-func (a *Allocator) ListDelays(selected *block.Set) []Delay {
+// ListDelays returns those of selected that are in their reuse delay, oldest first.
+func (a *Allocator) ListDelays(selected *block.Set) (delays []Delay) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	now := a.loop.Now()
-	a.free.expireDelays(now)
-	current := append(a.free.listCurrent(selected), a.free.withheld.listCurrent(selected)...)
-	slices.SortStableFunc(current, compareReadyTimes)
-	countSeconds := func(address delayedAddress) uint32 {
-		return uint32((address.readyAt - now + time.Second - 1) / time.Second)
-	}
-	var delays []Delay
-	for queue := current; len(queue) > 0; {
-		seconds := countSeconds(queue[0])
-		var offsets block.Set
-		for ; len(queue) > 0 && countSeconds(queue[0]) == seconds; queue = queue[1:] {
-			offsets.Add(queue[0].offset)
+	a.holds.ExpireReuseDelays(now)
+	var offsetSets []*block.Set
+	for offset, endsAt := range a.holds.ListReuseDelays(selected) {
+		seconds := uint32((endsAt - now + time.Second - 1) / time.Second)
+		if len(delays) == 0 || delays[len(delays)-1].RemainingSeconds != seconds {
+			delays, offsetSets = append(delays, Delay{RemainingSeconds: seconds}), append(offsetSets, block.NewSet())
 		}
-		delays = append(delays, Delay{RemainingSeconds: seconds, Spans: slices.Collect(offsets.Spans())})
+		offsetSets[len(offsetSets)-1].Add(offset)
+	}
+	for index, offsets := range offsetSets {
+		delays[index].Spans = slices.Collect(offsets.Spans())
 	}
 	return delays
 }
@@ -44,8 +41,6 @@ func (a *Allocator) ResumeDelays(delays []Delay) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, delay := range delays {
-		offsets := block.NewSet(delay.Spans...)
-		offsets.And(&a.free.ready.Bitmap)
-		a.free.insertDelayed(offsets, a.loop.Now()+min(time.Duration(delay.RemainingSeconds)*time.Second, a.reuseDelay))
+		a.holds.ResumeReuseDelay(block.NewSet(delay.Spans...), a.loop.Now(), time.Duration(delay.RemainingSeconds)*time.Second)
 	}
 }

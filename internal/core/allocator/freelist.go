@@ -1,89 +1,110 @@
 package allocator
 
 import (
-	"slices"
-	"sort"
+	"cmp"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 )
 
-// freeList holds the owned, unreserved addresses that no container holds.
-type freeList struct {
-	// ready holds the addresses whose reuse delay has ended, and delayQueue those for which it has not.
-	// Neither has the pinned addresses, which only Claim and AllocatePinned use.
-	ready, pinned block.Set
-	delayQueue
-	// deferred holds the free, unpinned addresses of Allocator.SetDeferred, which are in none of those sets.
-	deferred block.Set
-	// awaitsGrants is the argument of Allocator.SetAwaitingGrants.
-	awaitsGrants bool
-	// withheld holds the reuse delays of the pinned, deferred and unavailable addresses.
-	withheld delayQueue
+const (
+	// packingInterval is how long the allocator keeps to one range that still has ready addresses.
+	packingInterval = time.Second
+	// maxComparedRangeCount bounds the time of one allocation on a fragmented host.
+	maxComparedRangeCount = 512
+)
+
+// packing names the range that new allocations go to.
+type packing struct {
+	span      block.Span
+	expiresAt time.Duration
 }
 
-func (f *freeList) countAddresses() int {
-	return f.countUnpinned() + f.pinned.Count() + f.deferred.Count()
-}
-
-// countUnpinned omits the deferred addresses too.
-func (f *freeList) countUnpinned() int { return f.ready.Count() + len(f.numbers) }
-
-// insertDelayed moves the ready addresses in offsets to their position in queue.
-func (f *freeList) insertDelayed(offsets *block.Set, readyAt time.Duration) {
-	index := sort.Search(len(f.queue), func(index int) bool { return f.queue[index].readyAt > readyAt })
-	later := slices.Clone(f.queue[index:])
-	f.queue = f.queue[:index]
-	for _, offset := range offsets.ToArray() {
-		f.removeOffset(offset)
-		f.addDelayed(offset, readyAt)
+// selectFree returns the address for an ordinary request, from the lowest tier that has one. Within
+// a tier, an address whose reuse delay has ended precedes the least recently released.
+func (a *Allocator) selectFree(request Request) (_ block.Offset, isFound bool) {
+	now, lastTier := a.loop.Now(), hold.TierDeferred
+	if request.AcceptsPinned {
+		lastTier = hold.TierPinned
+	} else if a.awaitsGrants {
+		lastTier = hold.TierDelayed
 	}
-	f.queue = append(f.queue, later...)
+	a.holds.ExpireReuseDelays(now)
+	for tier := range lastTier + 1 {
+		candidates := a.holds.GetFree(tier)
+		if request.Allowed != nil {
+			candidates = candidates.CopyIntersection(request.Allowed)
+		}
+		if candidates.IsEmpty() {
+			continue
+		}
+		switch {
+		case tier == hold.TierReady && request.Allowed == nil:
+			return a.selectPacked(now), true
+		case tier == hold.TierReady:
+			return candidates.Minimum(), true
+		case tier != hold.TierDelayed:
+			if undelayed := candidates.CopyDifference(a.holds.GetHeld(hold.ReuseDelay)); !undelayed.IsEmpty() {
+				return undelayed.Minimum(), true
+			}
+		}
+		return a.holds.FindLeastRecentlyReleased(candidates)
+	}
+	return 0, false
 }
 
-func (f *freeList) removeOffset(offset block.Offset) {
-	f.ready.Remove(offset)
-	f.pinned.Remove(offset)
-	f.deferred.Remove(offset)
-	f.removeDelayed(offset)
-	f.withheld.removeDelayed(offset)
+// selectPacked returns the lowest ready address of the range with the most
+// allocations. Long-lived containers thereby collect in few ranges, and the others
+// become empty and can be returned. There must be a ready address.
+func (a *Allocator) selectPacked(now time.Duration) block.Offset {
+	ready, allocated := a.holds.GetFree(hold.TierReady), a.holds.GetHeld(hold.Allocated)
+	next := ready.NextValue(a.packing.span.First)
+	if now < a.packing.expiresAt && next >= 0 && next < int64(a.packing.span.End) {
+		return block.Offset(next)
+	}
+	a.packing = packing{expiresAt: now + packingInterval}
+	maxAllocatedCount, comparedCount := 0, 0
+	for span := range a.holds.GetOwned().Spans() {
+		comparedCount++
+		if comparedCount > maxComparedRangeCount {
+			break
+		}
+		if !ready.IntersectsWithInterval(uint64(span.First), uint64(span.End)) {
+			continue
+		}
+		allocatedCount := allocated.CountInSpan(span)
+		if cmp.Or(allocatedCount-maxAllocatedCount, span.Count()-a.packing.span.Count()) > 0 {
+			a.packing.span, maxAllocatedCount = span, allocatedCount
+		}
+	}
+	return block.Offset(ready.NextValue(a.packing.span.First))
 }
 
-func (f *freeList) removeSpan(span block.Span) {
-	f.ready.RemoveSpan(span)
-	f.pinned.RemoveSpan(span)
-	f.deferred.RemoveSpan(span)
-	for _, offset := range block.NewSet(span).CopyIntersection(&f.delayed).ToArray() {
-		f.removeDelayed(offset)
+type watch struct {
+	minFree, maxFree int
+	callback         func()
+}
+
+// WatchFreeCount posts callback to the event loop, once, as soon as the count of ready and
+// delayed addresses is below minFree or above maxFree. It replaces the previous watch.
+func (a *Allocator) WatchFreeCount(minFree, maxFree int, callback func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.watch = watch{minFree, maxFree, callback}
+	a.checkWatch()
+}
+
+func (a *Allocator) checkWatch() {
+	if a.watch.callback == nil {
+		return
+	}
+	if freeCount := a.holds.CountFree(hold.TierDelayed); freeCount < a.watch.minFree || freeCount > a.watch.maxFree {
+		a.fireWatch()
 	}
 }
 
-// expireDelays moves the addresses whose reuse delay has ended at now to ready.
-func (f *freeList) expireDelays(now time.Duration) {
-	f.removeExpired(now, &f.ready)
-	f.withheld.removeExpired(now, nil)
-}
-
-// selectNextIn returns the address of allowed to allocate, in the order of Allocate.
-func (f *freeList) selectNextIn(allowed *block.Set, now time.Duration) (block.Offset, bool) {
-	f.expireDelays(now)
-	if ready := roaring.And(&f.ready.Bitmap, &allowed.Bitmap); !ready.IsEmpty() {
-		return ready.Minimum(), true
-	}
-	if offset, found := f.findOldestIn(allowed); found || f.awaitsGrants {
-		return offset, found
-	}
-	return f.selectWithheld(f.deferred.CopyIntersection(allowed), now)
-}
-
-// selectWithheld returns one of candidates, which are pinned or deferred: one whose
-// reuse delay has ended, or else the least recently released.
-func (f *freeList) selectWithheld(candidates *block.Set, now time.Duration) (block.Offset, bool) {
-	f.expireDelays(now)
-	if ready := roaring.AndNot(&candidates.Bitmap, &f.withheld.delayed.Bitmap); !ready.IsEmpty() {
-		return ready.Minimum(), true
-	}
-	return f.withheld.findOldestIn(candidates)
+func (a *Allocator) fireWatch() {
+	a.loop.Post(a.watch.callback)
+	a.watch.callback = nil
 }

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/quarantine"
 )
 
 // newReleasedFixture has released count offsets from 10, in descending order.
@@ -30,22 +30,11 @@ func newReleasedFixture(t *testing.T, count int) *fixture {
 	return f
 }
 
-// hookedClock calls onRead each time that the allocator reads the time.
-type hookedClock struct {
-	*fixture
-	onRead func()
-}
-
-func (c hookedClock) Now() time.Duration {
-	c.onRead()
-	return c.fixture.Now()
-}
-
 func TestScanFreesInReleaseOrderAcrossBatches(t *testing.T) {
-	const count = 3 * scanBatchSize
+	const count = 3 * quarantine.BatchSize
 	f := newReleasedFixture(t, count)
 	remaining := f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(10, 11)), true)
-	require.Equal(t, []GatedAddress{{Offset: 10, ReleasedID: "0", IsConfigured: true}}, remaining)
+	require.Equal(t, []quarantine.Entry{{Offset: 10, ReleasedID: "0", IsConfigured: true}}, remaining)
 	require.Empty(t, f.FinishScan(f.BeginScan(), block.NewSet(), true))
 	for index := range count {
 		require.Equal(t, 10+count-1-index, f.allocateOffset(t, fmt.Sprint("new-", index)))
@@ -54,15 +43,15 @@ func TestScanFreesInReleaseOrderAcrossBatches(t *testing.T) {
 
 // The hook has the effect of requests that run between two batches.
 func TestReleaseDuringFinishScanWaitsForTheNextScan(t *testing.T) {
-	f := newReleasedFixture(t, 3*scanBatchSize)
+	f := newReleasedFixture(t, 3*quarantine.BatchSize)
 	hasRun, ticket := false, f.BeginScan()
-	f.loop = hookedClock{f, func() {
+	f.onClockRead = func() {
 		if !hasRun {
 			hasRun = true
 			f.applyAssign("imported", 10)
 			f.applyRelease(10)
 		}
-	}}
+	}
 	f.FinishScan(ticket, block.NewSet(), true)
 	entry, isGated := f.LookupGated(10)
 	require.True(t, isGated)
@@ -76,8 +65,8 @@ func TestNothingIsAssignedOrGivenAwayDuringTheFirstScan(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
 	f.EnableGate(func(bool) {})
 	ticket := f.BeginScan()
-	_, allocationErr := f.Allocate("web")
-	_, claimErr := f.Claim("web", 10)
+	_, allocationErr := f.Allocate(Request{ID: "web"})
+	_, claimErr := f.Allocate(Request{ID: "web", IsClaim: true, Offset: 10})
 	require.ErrorIs(t, allocationErr, ErrGated)
 	require.ErrorIs(t, claimErr, ErrGated)
 	require.False(t, f.Relinquish(block.NewSpan(10, 20)))
@@ -89,11 +78,10 @@ func TestNamespaceOfAReleasedAddressSurvivesARestartButNoReboot(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
 	f.EnableGate(func(bool) {})
 	f.SetBoot(1)
-	f.SaveAttributes()
 	f.allocateWithAttributes(t, "web", webAttributes)
 	f.Release("web")
 	f.allocateOffset(t, "web")
-	for boot, expected := range map[Boot][]GatedAddress{1: {{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, 2: nil} {
+	for boot, expected := range map[Boot][]quarantine.Entry{1: {{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, 2: nil} {
 		for _, restored := range f.restoreInBoot(t, boot) {
 			require.Equal(t, expected, restored.BeginScan().Located)
 			require.Equal(t, 1, restored.Counts().Held)
@@ -106,7 +94,7 @@ func TestNamespaceOfAReleasedAddressSurvivesARestartButNoReboot(t *testing.T) {
 func (f *fixture) requireGated(t *testing.T, offset int) {
 	f.FinishScan(f.BeginScan(), block.NewSet(), false)
 	require.Zero(t, f.Counts().Free)
-	_, err := f.Allocate("next")
+	_, err := f.Allocate(Request{ID: "next"})
 	require.ErrorIs(t, err, ErrGated)
 	f.FinishScan(f.BeginScan(), block.NewSet(), true)
 	require.Equal(t, offset, f.allocateOffset(t, "next"))

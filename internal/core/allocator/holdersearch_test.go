@@ -68,11 +68,11 @@ func TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated(t *testing.T) {
 	ticket, finishSearch := f.BeginScan(), f.BeginSearch()
 	ticket.IsSearchPending = true
 	f.FinishScan(ticket, block.NewSet(), true)
-	_, _ = f.Allocate("web") // A refusal is correct.
+	_, _ = f.Allocate(Request{ID: "web"}) // A refusal is correct.
 	finishSearch(true)
 	var err error
 	if len(f.FinishScan(f.BeginScan(), block.NewSet(hidden), true)) == 0 {
 		err = errors.New("offset 10 was allocated before the search found it on an interface")
 	}
-	knownbug.ExpectFailure(t, "N186", err)
+	knownbug.ExpectFailure(t, "N186", err, "was allocated before the search found it")
 }

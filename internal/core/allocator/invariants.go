@@ -1,9 +1,10 @@
 package allocator
 
 import (
+	"errors"
 	"fmt"
 
-	"github.com/RoaringBitmap/roaring/v2"
+	"ringlet/internal/core/hold"
 )
 
 // CheckInvariants returns an error that names a violated invariant, or nil. Its cost grows
@@ -11,19 +12,12 @@ import (
 func (a *Allocator) CheckInvariants() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	free := roaring.FastOr(&a.free.ready.Bitmap, &a.free.delayed.Bitmap, &a.free.pinned.Bitmap, &a.free.deferred.Bitmap)
-	expectedFree := roaring.AndNot(&a.owned.Bitmap, roaring.FastOr(&a.held.Bitmap, &a.gated.offsets.Bitmap, &a.unavailable.Bitmap))
-	switch {
-	case len(a.byID) != len(a.byOffset) || len(a.byID) != a.held.Count():
-		return fmt.Errorf("allocator: %d IDs hold %d offsets, and %d offsets are marked as held", len(a.byID), len(a.byOffset), a.held.Count())
-	case len(a.gated.entries)+a.gated.unreserved.Count() != a.gated.offsets.Count():
-		return fmt.Errorf("allocator: %d gated offsets have %d entries", a.gated.offsets.Count(), len(a.gated.entries))
-	case a.held.Intersects(&a.gated.offsets.Bitmap):
-		return fmt.Errorf("allocator: the offsets %s are both held and gated", roaring.And(&a.held.Bitmap, &a.gated.offsets.Bitmap))
-	case int(free.GetCardinality()) != a.free.countAddresses():
-		return fmt.Errorf("allocator: the free list counts %d addresses, but has %d distinct ones", a.free.countAddresses(), free.GetCardinality())
-	case free.GetCardinality() != expectedFree.GetCardinality() || free.AndCardinality(expectedFree) != free.GetCardinality():
-		return fmt.Errorf("allocator: the free list differs from the owned, available and unused offsets at %.200s", roaring.Xor(free, expectedFree))
+	if heldCount := a.holds.GetHeld(hold.Allocated).Count(); len(a.byID) != len(a.byOffset) || len(a.byID) != heldCount {
+		return fmt.Errorf("allocator: %d IDs have %d offsets, and %d offsets are held as allocated",
+			len(a.byID), len(a.byOffset), heldCount)
 	}
-	return nil
+	if unowned := a.holds.GetHeld(hold.Pinned).CopyDifference(a.holds.GetOwned()); !unowned.IsEmpty() {
+		return fmt.Errorf("allocator: the pinned offsets %.200s are not owned", unowned)
+	}
+	return errors.Join(a.holds.CheckInvariants(), a.quarantined.CheckInvariants())
 }

@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/testing/knownbug"
 )
 
 // With one processor, the other goroutine runs only when BeginScan yields.
 func TestRequestsRunDuringBeginScanAndItsTicketDescribesOneInstant(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	const count = 8 * scanBatchSize
+	const count = 8 * quarantine.BatchSize
 	const oldestOffset, heldOffset = block.Offset(10 + count - 1), block.Offset(10)
 	for _, claimsOldest := range []bool{false, true} {
 		f := newReleasedFixture(t, count)
@@ -44,7 +45,7 @@ func TestSnapshotReservesMemoryForGatedAddressesBeforeItsCut(t *testing.T) {
 	var atCut, atEnd runtime.MemStats
 	snapshot := f.CaptureSnapshot(func() { runtime.ReadMemStats(&atCut) })
 	runtime.ReadMemStats(&atEnd)
-	require.Len(t, snapshot.located, count)
+	require.Len(t, snapshot.releases, count)
 	require.Less(t, atEnd.TotalAlloc-atCut.TotalAlloc, uint64(count*maxBytesPerAddress), "bytes allocated under the mutex")
 }
 
@@ -52,7 +53,7 @@ func TestSnapshotReservesMemoryForGatedAddressesBeforeItsCut(t *testing.T) {
 func TestRequestsRunWhileASnapshotCopiesGatedAddresses(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const batchCount = 64
-	f := newReleasedFixture(t, batchCount*scanBatchSize)
+	f := newReleasedFixture(t, batchCount*quarantine.BatchSize)
 	countRequests := func() int64 {
 		var requestCount atomic.Int64
 		var requester sync.WaitGroup
@@ -71,7 +72,7 @@ func TestRequestsRunWhileASnapshotCopiesGatedAddresses(t *testing.T) {
 	// A preemption just after CaptureSnapshot can raise one count.
 	var violation error
 	if requestCount := min(countRequests(), countRequests(), countRequests()); requestCount < batchCount/2 {
-		violation = fmt.Errorf("%d requests ran while a snapshot copied %d gated addresses", requestCount, batchCount*scanBatchSize)
+		violation = fmt.Errorf("%d requests ran while a snapshot copied %d gated addresses", requestCount, batchCount*quarantine.BatchSize)
 	}
-	knownbug.ExpectFailure(t, "N381", violation)
+	knownbug.ExpectFailure(t, "N381", violation, "requests ran while a snapshot copied")
 }

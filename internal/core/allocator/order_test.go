@@ -12,7 +12,7 @@ import (
 
 func (f *fixture) allocateOffsets(t *testing.T, count int) (offsets []block.Offset) {
 	for range count {
-		allocation, err := f.Allocate(fmt.Sprint("container-", len(f.entries)))
+		allocation, err := f.Allocate(Request{ID: fmt.Sprint("container-", len(f.entries))})
 		require.NoError(t, err)
 		offsets = append(offsets, allocation.Offset)
 	}
@@ -36,7 +36,7 @@ func TestResumedDelaysAreOrderedByTheirRemainingTime(t *testing.T) {
 
 func TestAllocationsFillTheMostUsedRangeFirst(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 12), block.NewSpan(20, 23), block.NewSpan(30, 32))
-	_, err := f.Claim("static", 31)
+	_, err := f.Allocate(Request{ID: "static", IsClaim: true, Offset: 31})
 	require.NoError(t, err)
 	require.Equal(t, []block.Offset{30, 20, 21, 22, 10, 11}, f.allocateOffsets(t, 6))
 }
@@ -44,7 +44,7 @@ func TestAllocationsFillTheMostUsedRangeFirst(t *testing.T) {
 func TestSecondReleaseRestartsTheReuseDelay(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 12))
 	for _, offset := range []block.Offset{10, 11, 10} {
-		_, err := f.Claim("web", offset)
+		_, err := f.Allocate(Request{ID: "web", IsClaim: true, Offset: offset})
 		require.NoError(t, err)
 		f.Release("web")
 		f.now += time.Second

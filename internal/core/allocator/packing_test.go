@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 )
 
 func TestAllocationComparesABoundedNumberOfRanges(t *testing.T) {
@@ -18,9 +19,10 @@ func TestAllocationComparesABoundedNumberOfRanges(t *testing.T) {
 	f.Allocator = New(addresses, reuseDelay, f, f)
 	f.SetMode(Open)
 	for offset := block.Offset(2); offset < addresses.Size(); offset += 2 {
-		f.owned.Add(offset)
-		f.free.ready.Add(offset)
+		f.holds.GetOwned().Add(offset)
 	}
+	// This indexes all of them at once.
+	f.holds.RemoveHolds(hold.Deferred, f.holds.GetOwned())
 	startTime := time.Now()
 	f.allocateOffsets(t, allocationCount)
 	require.Less(t, time.Since(startTime), allocationCount*promisedLatency)

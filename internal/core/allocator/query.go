@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 )
 
 // LookupID returns the allocation of id.
@@ -25,11 +24,25 @@ func (a *Allocator) LookupOffset(offset block.Offset) (Allocation, bool) {
 	return copyAllocation(a.byOffset[offset])
 }
 
-// IsRetained reports whether offset is in the argument of SetRetained.
-func (a *Allocator) IsRetained(offset block.Offset) bool {
+// LookupNamespace returns the namespace that was recorded during this boot for an allocated or quarantined offset.
+func (a *Allocator) LookupNamespace(offset block.Offset) Namespace {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.retained.Contains(offset)
+	if allocation := a.byOffset[offset]; allocation != nil && allocation.Boot == a.boot {
+		return allocation.Namespace
+	}
+	return a.quarantined.GetNamespace(offset)
+}
+
+// LookupHolder returns the ID that holds offset, or else a description of an
+// interface that has the address.
+func (a *Allocator) LookupHolder(offset block.Offset) (holder string, isHeld bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if allocation := a.byOffset[offset]; allocation != nil {
+		return allocation.ID, true
+	}
+	return unallocatedHolder, a.quarantined.IsConfigured(offset) && a.holds.IsOwned(offset)
 }
 
 // ListAllocations returns all allocations, sorted by offset, and the sequence
@@ -59,7 +72,7 @@ func (a *Allocator) ListRequestedSince(since time.Duration) (allocations []Alloc
 func (a *Allocator) CheckOwned(allocation Allocation) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.owned.Contains(allocation.Offset) {
+	if a.holds.IsOwned(allocation.Offset) {
 		return nil
 	}
 	return fmt.Errorf("%w: %q had %s, which this host no longer owns; release the ID, and start the container again",
@@ -72,11 +85,12 @@ func (a *Allocator) ListUnowned() []Allocation {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// This runs after every adoption, and AndNot copies containers even if its result is empty.
-	if a.held.AndCardinality(&a.owned.Bitmap) == a.held.GetCardinality() {
+	allocated, owned := a.holds.GetHeld(hold.Allocated), a.holds.GetOwned()
+	if allocated.AndCardinality(&owned.Bitmap) == allocated.GetCardinality() {
 		return nil
 	}
 	var allocations []Allocation
-	for offset := range roaring.Values(roaring.AndNot(&a.held.Bitmap, &a.owned.Bitmap)) {
+	for _, offset := range allocated.CopyDifference(owned).ToArray() {
 		allocations = append(allocations, *a.byOffset[offset])
 	}
 	return allocations

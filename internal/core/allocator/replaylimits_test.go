@@ -8,12 +8,13 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/container"
+	"ringlet/internal/core/quarantine"
 )
 
 func TestNamespacePathThatIsNotUTF8SurvivesARestart(t *testing.T) {
-	expected := Attributes{Namespace: Namespace{Path: "/run/netns/caf\xe9", Inode: 7}, Kind: KindPlain}
+	expected := Attributes{Namespace: Namespace{Path: "/run/netns/caf\xe9", Inode: 7}, Kind: container.KindPlain}
 	f := newFixture(t, block.NewSpan(0, 8))
-	f.SaveAttributes()
 	f.allocateWithAttributes(t, "current", expected)
 	// The library's default decoder validates strings, as that of earlier releases does.
 	require.NoError(t, cbor.Unmarshal(f.entries[len(f.entries)-1].payload[offsetBytes:], new(any)))
@@ -30,8 +31,7 @@ func TestNamespacePathThatIsNotUTF8SurvivesARestart(t *testing.T) {
 func TestReplayIgnoresAGatedOffsetOfADroppedBlock(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
 	f.EnableGate(func(bool) {})
-	f.SaveAttributes()
-	f.addGated(&Allocation{ID: "released", Offset: f.Plan().Size() + 1, Attributes: webAttributes})
+	f.quarantined.AddRelease(quarantine.Release{ID: "released", Offset: f.Plan().Size() + 1, Attributes: webAttributes})
 	for _, restored := range f.restoreInBoot(t, 1) {
 		require.Zero(t, restored.Counts().Gated)
 		require.Equal(t, 8, restored.Counts().Owned)

@@ -1,14 +1,12 @@
 package allocator
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestSnapshotCutExcludesAllocations(t *testing.T) {
@@ -35,37 +33,35 @@ func TestSnapshotKeepsAReleaseWithoutANamespaceUnseen(t *testing.T) {
 }
 
 func TestReplayKeepsOnlyAReleaseThatHasNotPassedTheGateUnseen(t *testing.T) {
-	for _, hasChangeCounts := range []bool{true, false} {
-		f, restored := newFixture(t, block.NewSpan(10, 20)), newFixture(t)
-		f.EnableGate(func(bool) {})
-		restored.EnableGate(func(bool) {})
-		if hasChangeCounts {
-			f.ResumeChangeCount()
-		}
-		f.allocateOffset(t, "passed")
-		offset := block.Offset(f.allocateOffset(t, "machine"))
-		f.Release("passed")
-		f.FinishScan(f.BeginScan(), block.NewSet(), true)
-		f.Release("machine")
-		for _, entry := range f.entries {
-			require.NoError(t, restored.Restore(entry.kind, entry.payload))
-		}
-		ticket := restored.BeginScan()
-		require.Equal(t, 2, ticket.Gated.Count())
-		require.Subset(t, []block.Offset{offset}, ticket.Unseen.ToArray())
-		var violation error
-		if !ticket.Unseen.Contains(offset) {
-			violation = errors.New("the address of a paused guest would pass the gate")
-		}
-		if !hasChangeCounts {
-			knownbug.ExpectFailure(t, "N256", violation)
-			continue
-		}
-		require.NoError(t, violation)
-		restored.FinishScan(ticket, block.NewSet(), true)
-		require.Len(t, restored.entries, 1, "a restart logs no pass twice")
-		expectedCount, _ := f.GetChangeCount()
-		count, _ := restored.GetChangeCount()
-		require.Equal(t, expectedCount, count)
+	f, restored := newFixture(t, block.NewSpan(10, 20)), newFixture(t)
+	f.EnableGate(func(bool) {})
+	restored.EnableGate(func(bool) {})
+	f.ResumeChangeCount()
+	f.allocateOffset(t, "passed")
+	offset := block.Offset(f.allocateOffset(t, "machine"))
+	f.Release("passed")
+	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	f.Release("machine")
+	for _, entry := range f.entries {
+		require.NoError(t, restored.Restore(entry.kind, entry.payload))
 	}
+	ticket := restored.BeginScan()
+	require.Equal(t, 2, ticket.Gated.Count())
+	require.Equal(t, []block.Offset{offset}, ticket.Unseen.ToArray())
+	restored.FinishScan(ticket, block.NewSet(), true)
+	require.Len(t, restored.entries, 1, "a restart logs no pass twice")
+	expectedCount, _ := f.GetChangeCount()
+	count, _ := restored.GetChangeCount()
+	require.Equal(t, expectedCount, count)
+}
+
+// Otherwise one paused virtual machine would keep every release of that log quarantined.
+func TestReleaseInALogBelowVersion4IsPresumedToHavePassed(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.EnableGate(func(bool) {})
+	require.NoError(t, f.Restore(entryAssign, encodeAssignment(nil, "machine", 10)))
+	require.NoError(t, f.Restore(entryRelease, encodeOffset(nil, 10)))
+	ticket := f.BeginScan()
+	require.Equal(t, []block.Offset{10}, ticket.Gated.ToArray())
+	require.Empty(t, ticket.Unseen.ToArray())
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
+	"ringlet/internal/core/quarantine"
 )
 
 func TestNothingIsAssignedOrGivenAwayUntilAScanIsComplete(t *testing.T) {
@@ -17,7 +19,7 @@ func TestNothingIsAssignedOrGivenAwayUntilAScanIsComplete(t *testing.T) {
 		ticket := f.BeginScan()
 		require.True(t, ticket.IsExhaustive)
 		f.FinishScan(ticket, block.NewSet(), false)
-		_, err := f.Allocate("web")
+		_, err := f.Allocate(Request{ID: "web"})
 		require.ErrorIs(t, err, ErrGated)
 		require.False(t, f.Relinquish(block.NewSpan(10, 20)))
 	}
@@ -26,7 +28,7 @@ func TestNothingIsAssignedOrGivenAwayUntilAScanIsComplete(t *testing.T) {
 }
 
 func TestOnlyAReleaseWithoutANamespaceNeedsAnExhaustiveScan(t *testing.T) {
-	for attributes, expected := range map[Attributes]bool{{}: true, webAttributes: false, {Kind: KindDocker}: false} {
+	for attributes, expected := range map[Attributes]bool{{}: true, webAttributes: false, {Kind: container.KindDocker}: false} {
 		f := newFixture(t, block.NewSpan(10, 20))
 		f.EnableGate(func(bool) {})
 		f.FinishScan(f.BeginScan(), block.NewSet(), true)
@@ -52,7 +54,7 @@ func TestUnreservedAddressKeepsItsRelease(t *testing.T) {
 	f.allocateWithAttributes(t, "web", webAttributes)
 	f.Release("web")
 	f.reserveAndUnreserve(t, netip.PrefixFrom(f.Plan().ToAddress(10), 32))
-	require.Equal(t, []GatedAddress{{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, f.BeginScan().Located)
+	require.Equal(t, []quarantine.Entry{{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, f.BeginScan().Located)
 }
 
 // Work for each address would hold the mutex, and so every request, for most of a second.
@@ -66,11 +68,11 @@ func TestUnreservedAddressesPassTogetherAfterALaterScan(t *testing.T) {
 	f.Adopt(block.NewSpan(count, 2*count))
 	earlier := f.BeginScan()
 	f.reserveAndUnreserve(t, netip.MustParsePrefix("10.40.0.0/13"))
-	require.Zero(t, len(f.gated.entries))
+	require.Zero(t, cap(f.quarantined.NewSnapshotBuffer()), "the count of records")
 	f.FinishScan(earlier, block.NewSet(), true)
 	require.Equal(t, Counts{Owned: count, Gated: count}, f.Counts())
 	remaining := f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(count, count+1)), true)
-	require.Equal(t, []GatedAddress{{Offset: count, IsConfigured: true}}, remaining)
+	require.Equal(t, []quarantine.Entry{{Offset: count, IsConfigured: true}}, remaining)
 	require.Equal(t, Counts{Owned: count, Free: count - 1, Ready: count - 1, Gated: 1}, f.Counts())
 	require.NoError(t, f.CheckInvariants())
 }
@@ -79,7 +81,6 @@ func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
 	f.EnableGate(func(bool) {})
 	f.SetBoot(1)
-	f.SaveAttributes()
 	f.allocateOffset(t, "web")
 	f.MarkStarting("web", time.Second)
 	f.Release("web")

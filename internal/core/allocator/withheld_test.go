@@ -15,7 +15,7 @@ import (
 // releaseInOrder claims and releases each of offsets, one per second.
 func (f *fixture) releaseInOrder(t *testing.T, offsets ...block.Offset) {
 	for _, offset := range offsets {
-		_, err := f.Claim("released", offset)
+		_, err := f.Allocate(Request{ID: "released", IsClaim: true, Offset: offset})
 		require.NoError(t, err)
 		f.Release("released")
 		f.now += time.Second
@@ -26,7 +26,7 @@ func TestDeferralKeepsTheReuseDelay(t *testing.T) {
 	span := block.NewSpan(10, 13)
 	for _, isEnded := range []bool{false, true} {
 		f := newFixture(t, span)
-		_, err := f.Claim("earlier", 10)
+		_, err := f.Allocate(Request{ID: "earlier", IsClaim: true, Offset: 10})
 		require.NoError(t, err)
 		f.releaseInOrder(t, 11)
 		f.SetDeferred([]block.Span{span})
@@ -59,7 +59,7 @@ func TestPinnedAddressesAreReusedInTheOrderOfTheirRelease(t *testing.T) {
 		}
 	}
 	for _, expected := range []block.Offset{22, 21, 20} {
-		allocation, err := f.AllocatePinned(fmt.Sprint(expected), nil)
+		allocation, err := f.Allocate(Request{ID: fmt.Sprint(expected), AcceptsPinned: true})
 		require.NoError(t, err)
 		require.Equal(t, expected, allocation.Offset)
 	}

@@ -63,6 +63,17 @@ func (s *Set) Copy() *Set {
 // CopyIntersection returns the offsets that are in both the set and other.
 func (s *Set) CopyIntersection(other *Set) *Set { return &Set{*roaring.And(&s.Bitmap, &other.Bitmap)} }
 
+// CopyDifference returns the offsets that are in the set and not in other.
+func (s *Set) CopyDifference(other *Set) *Set { return &Set{*roaring.AndNot(&s.Bitmap, &other.Bitmap)} }
+
+// Subtract deletes every offset of other.
+func (s *Set) Subtract(other *Set) {
+	// AndNot copies containers even if it removes nothing.
+	if s.Intersects(&other.Bitmap) {
+		s.AndNot(&other.Bitmap)
+	}
+}
+
 // ListAligned returns the fewest CIDRs that make up the set, in ascending order.
 func (s *Set) ListAligned() (parts []Span) {
 	for span := range s.Spans() {

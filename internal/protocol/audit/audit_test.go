@@ -86,7 +86,7 @@ func (h *testHost) Broadcast(_ messaging.Scope, kind messaging.Kind, body any) {
 // holdAddress allocates offset whoever owns it.
 func (h *testHost) holdAddress(id string, offset block.Offset) {
 	h.local.Adopt(block.NewSpan(offset, offset+1))
-	_, err := h.local.Claim(id, offset)
+	_, err := h.local.Allocate(allocator.Request{ID: id, IsClaim: true, Offset: offset})
 	require.NoError(h.fleet.t, err)
 }
 

@@ -131,12 +131,7 @@ func (c *Claims) completeClaims() {
 		allocation, err := allocator.Allocation{}, allocator.ErrNotOwned
 		// The request's guard costs a system call, and the queue is read after every change of the ring.
 		if pending.failure != nil || c.host.Allocator.CountOwned(block.NewSpan(pending.Offset, pending.Offset+1)) > 0 {
-			allocation, err = pending.RunAssignment(func() (allocator.Allocation, error) {
-				if pending.IsStatic {
-					return c.host.Allocator.ClaimAndPin(pending.ID, pending.Offset)
-				}
-				return c.host.Allocator.Claim(pending.ID, pending.Offset)
-			})
+			allocation, err = pending.TryAllocation(c.host.Allocator)
 		}
 		switch {
 		case !errors.Is(err, allocator.ErrNotOwned):

@@ -22,7 +22,7 @@ func TestOnlyAContainersClaimReplacesARemoteHolder(t *testing.T) {
 		})
 		var claimErr error
 		offset, claimant := owner.AllocateNext().Wait().Result, cluster.Hosts[1]
-		claimant.Node.Enqueue(refill.Request{ID: "new", IsClaim: true, Offset: offset, MayReplace: mayReplace,
+		claimant.Node.Enqueue(refill.Request{Request: allocator.Request{ID: "new", IsClaim: true, Offset: offset}, MayReplace: mayReplace,
 			Deadline: cluster.Now() + refill.RequestTimeout, Done: func(_ allocator.Allocation, err error) { claimErr = err }})
 		cluster.RunFor(refill.RequestTimeout)
 		require.ErrorIs(t, claimErr, allocator.ErrAddressInUse)

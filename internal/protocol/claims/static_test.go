@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/knownbug"
@@ -91,7 +92,7 @@ func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) 
 	cluster.RunFor(time.Minute)
 	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
 	var violation error
-	if !host.Node.Allocator.IsPinned(offset) {
+	if !host.Node.Allocator.HasHold(hold.Pinned, offset) {
 		violation = fmt.Errorf("an ordinary start can get the requested offset %d", offset)
 	}
 	knownbug.ExpectFailure(t, "N413", violation)
@@ -106,7 +107,7 @@ func TestRefusedClaimPinsNothingAtALaterRefill(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	for host.AllocateNext().Wait().Err == nil {
 		cluster.RunFor(time.Second)
-		require.False(t, host.Node.Allocator.IsPinned(offset))
+		require.False(t, host.Node.Allocator.HasHold(hold.Pinned, offset))
 	}
 	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
 }
@@ -172,7 +173,7 @@ func TestClaimThatHasTimedOutPinsNothingAtAMuchLaterRefill(t *testing.T) {
 	cluster.RunFor(6 * time.Minute)
 	for host.AllocateNext().Wait().Err == nil {
 		cluster.RunFor(time.Second)
-		require.False(t, host.Node.Allocator.IsPinned(offset))
+		require.False(t, host.Node.Allocator.HasHold(hold.Pinned, offset))
 	}
 	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
 }
@@ -217,7 +218,7 @@ func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
 	if call.Latency > 100*time.Millisecond {
 		violation = fmt.Errorf("the start took %s, expected at most 100ms", call.Latency)
 	}
-	knownbug.ExpectFailure(t, "N247", violation)
+	knownbug.ExpectFailure(t, "N247", violation, "expected at most 100ms")
 }
 
 func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {

@@ -47,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 	f.local.Adopt(block.NewSpan(ownedOffset, ownedOffset+1))
 	f.Start()
 	f.finishScan(Scan{})
-	allocation, err := f.local.Allocate("web")
+	allocation, err := f.local.Allocate(allocator.Request{ID: "web"})
 	require.NoError(t, err)
 	f.local.SetAttributes(allocation, allocator.Attributes{Namespace: containerNamespace})
 	f.local.Release("web")
@@ -179,7 +179,7 @@ func TestImportDoesNotGateTheAddressOfABridgeOrOfAPrivateNetwork(t *testing.T) {
 func TestAllocatedAddressIsAFindingOnlyInTwoNamespaces(t *testing.T) {
 	f := newFixture(t)
 	f.finishScan(Scan{})
-	_, err := f.local.Allocate("next")
+	_, err := f.local.Allocate(allocator.Request{ID: "next"})
 	require.NoError(t, err)
 	f.finishNextScan(t, Scan{Configured: locateAddress(ownedOffset, containerNamespace)})
 	require.Empty(t, f.ListFindings())
@@ -204,7 +204,7 @@ func TestSlowScanExplainsADelayOnlyWhileAnAddressWaitsForTheNext(t *testing.T) {
 			f.local.Adopt(block.NewSpan(ownedOffset+1, ownedOffset+2))
 			f.finishScan(Scan{})
 			f.finishNextScan(t, Scan{})
-			_, err := f.local.Allocate("web")
+			_, err := f.local.Allocate(allocator.Request{ID: "web"})
 			require.NoError(t, err)
 			f.beginScan()
 			if f.runFor(duration); hasLaterRelease {

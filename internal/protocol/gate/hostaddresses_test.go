@@ -57,7 +57,7 @@ func TestHostAddressStaysSharedWhileItsOwnerIsSilent(t *testing.T) {
 			require.False(t, f.MayHaveUnprotectedAddress())
 		}
 		f.local.Adopt(block.NewSpan(foreignOffset, foreignOffset+1))
-		_, err := f.local.Claim("web", foreignOffset)
+		_, err := f.local.Allocate(allocator.Request{ID: "web", IsClaim: true, Offset: foreignOffset})
 		require.ErrorIs(t, err, allocator.ErrGated, "the host has taken over the owner's space")
 	}
 }
@@ -75,7 +75,7 @@ func TestPrivateAddressHoldsOnlyAReleaseWithoutANamespace(t *testing.T) {
 	f, scan := newFixture(t), Scan{Private: locateAddress(ownedOffset, allocator.Namespace{Inode: 3})}
 	f.finishScan(scan)
 	f.finishNextScan(t, scan)
-	_, err := f.local.Allocate("unlocated")
+	_, err := f.local.Allocate(allocator.Request{ID: "unlocated"})
 	require.NoError(t, err)
 	f.local.Release("unlocated")
 	f.finishNextScan(t, scan)

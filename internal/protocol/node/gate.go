@@ -15,7 +15,6 @@ const configuredClaimID = "configured"
 
 func (n *Node) startGate() {
 	n.Allocator.SetBoot(n.config.Boot)
-	n.Allocator.SaveAttributes()
 	n.Allocator.SetPassSync(func(sequence uint64) {
 		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
 	})
@@ -75,7 +74,8 @@ func (n *Node) drainSpace(done func(error)) {
 func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 	id := fmt.Sprintf("%s/%d", configuredClaimID, offset)
 	n.Enqueue(refill.Request{
-		ID: id, IsClaim: true, Offset: offset, Deadline: n.environment.Now() + refill.RequestTimeout,
+		Request:  allocator.Request{ID: id, IsClaim: true, Offset: offset},
+		Deadline: n.environment.Now() + refill.RequestTimeout,
 		Done: func(allocation allocator.Allocation, err error) {
 			if allocation.IsNew {
 				// The address has left its interface, and passed the gate, during the claim.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
@@ -62,7 +63,7 @@ func TestMigrationReleasesTheHoldsOfTheFirstRelease(t *testing.T) {
 	const holdID = "releasing/10.32.0.2/7/run/netns/web"
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version4}, 1)
 	host := sites[0][0]
-	hold, err := host.Node.Allocator.Allocate(holdID)
+	hold, err := host.Node.Allocator.Allocate(allocator.Request{ID: holdID})
 	require.NoError(t, err)
 	cluster.MigrateFrom(replica.Version1)
 	_, isAllocated := host.Node.Allocator.LookupOffset(hold.Offset)

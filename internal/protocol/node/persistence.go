@@ -43,10 +43,8 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 		return n.deferral.Restore(payload)
 	}
 	switch kind & env.ComponentMask {
-	case env.AllocatorEntries:
+	case env.AllocatorEntries, env.AttributeEntries:
 		return n.Allocator.Restore(kind, payload)
-	case env.AttributeEntries:
-		return n.Allocator.RestoreAttributes(kind, payload)
 	case env.ReplicaEntries:
 		err := n.Replica.Restore(kind, payload)
 		n.Allocator.SetPlan(n.Replica.Plan())

@@ -99,7 +99,7 @@ func startFixture(t *testing.T, member scriptedMembership, entries []logEntry) *
 	f.state.SetIncarnation(1)
 	f.Ownership = ownership.New(&env.Environment{Loop: loop, Random: rand.New(rand.NewPCG(1, 1)), Log: f.log, Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}, f.state, f.member, f.local)
 	restorers := map[env.EntryKind]func(env.EntryKind, []byte) error{
-		env.AllocatorEntries: f.local.Restore, env.ReplicaEntries: f.state.Restore, env.OwnershipEntries: f.Restore,
+		env.AllocatorEntries: f.local.Restore, env.ReplicaEntries: f.state.Restore, env.OwnershipEntries: f.Restore, env.AttributeEntries: f.local.Restore,
 	}
 	for _, entry := range entries {
 		require.NoError(t, restorers[entry.kind&env.ComponentMask](entry.kind, entry.payload))
@@ -162,7 +162,7 @@ func (f *fixture) transferSpan(first, end block.Offset, recipient ownership.Reci
 
 func (f *fixture) claimAddress(id string, offset block.Offset) {
 	f.local.SetMode(allocator.Open)
-	_, err := f.local.Claim(id, offset)
+	_, err := f.local.Allocate(allocator.Request{ID: id, IsClaim: true, Offset: offset})
 	require.NoError(f.t, err)
 }
 

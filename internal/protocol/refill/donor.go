@@ -43,9 +43,10 @@ func (d *donor) copySpace(filter addressFilter) allocator.Space {
 	}
 	if len(filter.Spans) > 0 {
 		allowed := block.NewSet(filter.Spans...)
-		for _, offsets := range []*block.Set{space.Ready, space.Delayed, space.Deferred, space.Pinned, space.Gated} {
-			offsets.And(&allowed.Bitmap)
+		for _, free := range space.ListFreeSets() {
+			free.And(&allowed.Bitmap)
 		}
+		space.Gated.And(&allowed.Bitmap)
 	}
 	if !space.Deferred.IsEmpty() {
 		d.selectDeferredOrOthers(&space)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/refilltest"
@@ -44,7 +45,7 @@ func releaseContainers(host *simulator.Host, count int) {
 func releaseStaticAddresses(host *simulator.Host, count int) {
 	for _, id := range host.ListContainers()[:count] {
 		allocation, _ := host.Node.Allocator.LookupID(id)
-		_, _ = host.Node.Allocator.ClaimAndPin(id, allocation.Offset) // A holder's repeated claim cannot fail.
+		_, _ = host.Node.Allocator.Allocate(allocator.Request{ID: id, IsClaim: true, Offset: allocation.Offset, IsStatic: true}) // A holder's repeated claim cannot fail.
 	}
 	releaseContainers(host, count)
 }

@@ -15,7 +15,7 @@ import (
 
 // enqueueRequest bypasses the simulator's limit of 2 s, which a saturated event loop misses.
 func enqueueRequest(cluster *simulator.Cluster, host *simulator.Host, done func(error)) {
-	request := refill.Request{ID: cluster.Now().String(), Deadline: cluster.Now() + refill.RequestTimeout}
+	request := refill.Request{Request: allocator.Request{ID: cluster.Now().String()}, Deadline: cluster.Now() + refill.RequestTimeout}
 	request.Done = func(_ allocator.Allocation, err error) { done(err) }
 	host.RunOnLoop("request", func() { host.Node.Enqueue(request) })
 }

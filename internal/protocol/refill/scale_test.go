@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
@@ -38,7 +39,7 @@ func BenchmarkFragmentedDonor(b *testing.B) {
 		})
 		cluster.RunFor(time.Second)
 		for index, hole := range holes {
-			_, err := claimant.Node.Allocator.Claim(strconv.Itoa(index), hole.First)
+			_, err := claimant.Node.Allocator.Allocate(allocator.Request{ID: strconv.Itoa(index), IsClaim: true, Offset: hole.First})
 			require.NoError(b, err)
 		}
 		b.Run(fmt.Sprint("claim/ranges=", rangeCount), func(b *testing.B) {

@@ -1,7 +1,6 @@
 package refill_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,25 +8,13 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
-// runAtEachVersion covers both encodings of a search for a subnet.
-func runAtEachVersion(t *testing.T, cidr string, siteSizes []int, run func(*testing.T, *simulator.Cluster)) {
-	for _, version := range []replica.Version{replica.Version2, replica.Version3} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			cluster := refilltest.NewCluster(t, cidr, siteSizes...)
-			for _, host := range cluster.Hosts {
-				host.Config.FoundingVersion = version
-			}
-			cluster.Bootstrap()
-			cluster.RunFor(refilltest.SettleTime)
-			require.Equal(t, version, cluster.Hosts[0].Node.Replica.Version())
-			run(t, cluster)
-		})
-	}
+func runInCluster(t *testing.T, cidr string, siteSizes []int, run func(*testing.T, *simulator.Cluster)) {
+	run(t, refilltest.StartCluster(t, cidr, siteSizes...))
 }
 
 // fillSubnet makes hosts hold every address of span, in turn, and returns the holder of each.
@@ -47,7 +34,7 @@ func releaseOffset(t *testing.T, host *simulator.Host, offset block.Offset) {
 
 // With 70 hosts the first flood is sampled.
 func TestSubnetRequestFindsTheOnlyFreeAddress(t *testing.T) {
-	runAtEachVersion(t, "10.32.0.0/20", []int{35, 35}, func(t *testing.T, cluster *simulator.Cluster) {
+	runInCluster(t, "10.32.0.0/20", []int{35, 35}, func(t *testing.T, cluster *simulator.Cluster) {
 		host, span := cluster.Hosts[0], block.NewSpan(1024, 1536)
 		holders := fillSubnet(t, cluster.Hosts[1:], span)
 		for offset := span.First; offset < span.End; offset += 37 {
@@ -61,7 +48,7 @@ func TestSubnetRequestFindsTheOnlyFreeAddress(t *testing.T) {
 }
 
 func TestSubnetRequestSkipsUnreachableOwners(t *testing.T) {
-	runAtEachVersion(t, "10.32.0.0/22", []int{9}, func(t *testing.T, cluster *simulator.Cluster) {
+	runInCluster(t, "10.32.0.0/22", []int{9}, func(t *testing.T, cluster *simulator.Cluster) {
 		host, peer, span := cluster.Hosts[0], cluster.Hosts[1], block.NewSpan(256, 512)
 		fillSubnet(t, cluster.Hosts[2:5], block.NewSpan(span.First+1, span.End))
 		require.NoError(t, peer.Import(span.First).Wait().Err)
@@ -76,7 +63,7 @@ func TestSubnetRequestSkipsUnreachableOwners(t *testing.T) {
 }
 
 func TestConcurrentSubnetRequestsUseEveryAddress(t *testing.T) {
-	runAtEachVersion(t, "10.32.0.0/22", []int{4, 4}, func(t *testing.T, cluster *simulator.Cluster) {
+	runInCluster(t, "10.32.0.0/22", []int{4, 4}, func(t *testing.T, cluster *simulator.Cluster) {
 		spans := []block.Span{block.NewSpan(256, 384), block.NewSpan(640, 768)}
 		calls := map[*simulator.Call[block.Offset]]block.Span{}
 		for _, span := range spans {
@@ -93,7 +80,7 @@ func TestConcurrentSubnetRequestsUseEveryAddress(t *testing.T) {
 }
 
 func TestSubnetRequestTakesAPinnedAddressLast(t *testing.T) {
-	runAtEachVersion(t, "10.32.0.0/24", []int{3}, func(t *testing.T, cluster *simulator.Cluster) {
+	runInCluster(t, "10.32.0.0/24", []int{3}, func(t *testing.T, cluster *simulator.Cluster) {
 		host, span := cluster.Hosts[0], block.NewSpan(100, 102)
 		require.NoError(t, cluster.Hosts[1].Claim(100).Wait().Err)
 		require.NoError(t, cluster.Hosts[2].Import(101).Wait().Err)
@@ -103,7 +90,7 @@ func TestSubnetRequestTakesAPinnedAddressLast(t *testing.T) {
 			call := host.AllocateIn(span).Wait()
 			require.NoError(t, call.Err)
 			require.Equal(t, expected, call.Result)
-			require.False(t, host.Node.Allocator.IsPinned(expected))
+			require.False(t, host.Node.Allocator.HasHold(hold.Pinned, expected))
 		}
 	})
 }

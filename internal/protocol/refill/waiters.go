@@ -29,16 +29,9 @@ const (
 
 // Request is an allocation that the allocator refused with ErrNoSpace or ErrNotOwned.
 type Request struct {
-	ID string
-	// IsClaim selects the specific address at Offset.
-	IsClaim bool
-	Offset  block.Offset
-	// IsStatic means that the claim pins its address.
-	IsStatic bool
+	allocator.Request
 	// MayReplace means that a new container makes the claim, so that the owner releases a holder that is gone.
 	MayReplace bool
-	// Allowed, if not nil, limits a request that is no claim.
-	Allowed *block.Set
 	// Deadline is the loop time at which the caller stops waiting for Done.
 	Deadline time.Duration
 	// Guard, if not nil, runs each attempt to assign an address, or returns why the request needs none any more.
@@ -51,8 +44,9 @@ type Request struct {
 // Assignment is a call of the allocator that may create an allocation.
 type Assignment func() (allocator.Allocation, error)
 
-// RunAssignment calls assign, unless the Guard refuses.
-func (r *Request) RunAssignment(assign Assignment) (allocator.Allocation, error) {
+// TryAllocation repeats the request on local, unless the Guard refuses.
+func (r *Request) TryAllocation(local *allocator.Allocator) (allocator.Allocation, error) {
+	assign := func() (allocator.Allocation, error) { return local.Allocate(r.Request) }
 	if r.Guard == nil {
 		return assign()
 	}
@@ -155,26 +149,13 @@ func (q *waiterQueue) addWaiter(request Request) {
 	q.nextTimeoutAt = min(q.nextTimeoutAt, q.timeouts.ComputeTimeout(queued))
 }
 
-func (q *waiterQueue) allocateAddress(queued Waiter, acceptsPinned bool) (allocator.Allocation, error) {
-	return queued.RunAssignment(func() (allocation allocator.Allocation, err error) {
-		if q.allowed != nil {
-			allocation, err = q.host.Allocator.AllocateIn(queued.ID, q.allowed)
-		} else {
-			allocation, err = q.host.Allocator.Allocate(queued.ID)
-		}
-		if acceptsPinned && errors.Is(err, allocator.ErrNoSpace) {
-			return q.host.Allocator.AllocatePinned(queued.ID, q.allowed)
-		}
-		return allocation, err
-	})
-}
-
 // serveOldest serves waiters until the host has no free address for them. It takes
 // a pinned address only if neither a peer nor a scan can provide another.
 func (q *waiterQueue) serveOldest() {
 	for len(q.waiters) > 0 {
 		oldest := q.waiters[0]
-		allocation, err := q.allocateAddress(oldest, q.timeouts.isIsolated() && q.host.Allocator.CountUnconfigured() == 0)
+		oldest.AcceptsPinned = q.timeouts.isIsolated() && q.host.Allocator.CountUnconfigured() == 0
+		allocation, err := oldest.TryAllocation(q.host.Allocator)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return
 		}
@@ -211,7 +192,9 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		return false
 	})
 	for _, queued := range overdue {
-		if allocation, err := q.allocateAddress(queued, true); !errors.Is(err, allocator.ErrNoSpace) {
+		queued.AcceptsPinned = true
+		allocation, err := queued.TryAllocation(q.host.Allocator)
+		if !errors.Is(err, allocator.ErrNoSpace) {
 			queued.Done(allocation, err)
 			continue
 		}

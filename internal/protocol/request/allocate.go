@@ -51,19 +51,23 @@ type allocationCall struct {
 	number uint64
 	callDeadlines
 	hasWaited, hasScanned bool
-	// revokePermission, if not nil, ends an allocator.PermitClaim.
-	revokePermission func()
-	done             func(Result, error)
+	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
+	isReattaching bool
+	done          func(Result, error)
 }
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	call := &allocationCall{Allocation: request, path: p, callDeadlines: p.computeDeadlines(request.Caller), hasWaited: p.node.IsVerifying(), done: done}
 	call.number = p.rollback.beginRequest(request.ID)
-	if request.IsClaim && request.IsConfigured {
-		call.revokePermission = p.node.Allocator.PermitClaim(request.ID, request.Offset)
-	}
 	p.awaitVerification(call.arrival, call.checkNamespace)
+}
+
+func (c *allocationCall) buildRequest() allocator.Request {
+	return allocator.Request{
+		ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed,
+		IsStatic: c.isStatic(), IsConfigured: c.IsConfigured || c.isReattaching,
+	}
 }
 
 func (c *allocationCall) assignAddress(err error) {
@@ -76,16 +80,7 @@ func (c *allocationCall) assignAddress(err error) {
 		err = ErrDisconnected
 	default:
 		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
-			switch {
-			case c.isStatic():
-				allocation, err = c.path.node.Allocator.ClaimAndPin(c.ID, c.Offset)
-			case c.IsClaim:
-				allocation, err = c.path.node.Allocator.Claim(c.ID, c.Offset)
-			case c.Allowed != nil:
-				allocation, err = c.path.node.Allocator.AllocateIn(c.ID, c.Allowed)
-			default:
-				allocation, err = c.path.node.Allocator.Allocate(c.ID)
-			}
+			allocation, err = c.path.node.Allocator.Allocate(c.buildRequest())
 			return err
 		})
 	}
@@ -107,7 +102,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.hasWaited = true
-	queued := refill.Request{ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, IsStatic: c.isStatic(), MayReplace: c.Replacer != nil, Allowed: c.Allowed, Deadline: c.arrival + waitTimeout}
+	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
 	var refusal error
 	var predictedRefusal atomic.Pointer[error]
@@ -192,9 +187,6 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) {
 	if err != nil && c.retryAfterPause(allocation) {
 		return
-	}
-	if c.revokePermission != nil {
-		c.revokePermission()
 	}
 	if err == nil && c.AwaitDelivery != nil {
 		c.AwaitDelivery(func(send func() bool) {

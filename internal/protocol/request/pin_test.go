@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/hold"
 	"ringlet/internal/protocol/request"
 )
 
@@ -18,5 +19,5 @@ func TestReleaseDirectlyAfterAClaimKeepsThePin(t *testing.T) {
 	(*f.lateEnds)[0]()
 	f.endAllSyncs()
 	require.False(t, f.isAllocated("web"))
-	require.True(t, f.node.Allocator.IsPinned(offset))
+	require.True(t, f.node.Allocator.HasHold(hold.Pinned, offset))
 }

@@ -500,10 +500,6 @@ func TestOnlyItsOwnNamespaceClaimsTheReleasedAddressOfASandbox(t *testing.T) {
 	require.ErrorIs(t, claimAddress("other", otherInode), allocator.ErrGated)
 	require.ErrorIs(t, claimAddress("other", 0), allocator.ErrGated)
 
-	revokePermission := f.node.Allocator.PermitClaim("sandbox", offset)
-	require.ErrorIs(t, claimAddress("other", otherInode), allocator.ErrGated, "a permission applies to one ID")
-	revokePermission()
-
 	f.hosts[0].Kernel.FailsScans = true
 	require.ErrorIs(t, claimAddress("sandbox", sandboxInode), allocator.ErrGated)
 	f.hosts[0].Kernel.FailsScans = false

@@ -115,9 +115,7 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 			local.AwaitGate(cmp.Or(c.Allowed, block.NewSet()), callback)
 		}
 	}, func(scan gate.Scan, err error) {
-		if err == nil && c.isReattachment(scan) {
-			c.revokePermission = local.PermitClaim(c.ID, c.Offset)
-		}
+		c.isReattaching = err == nil && c.isReattachment(scan)
 		c.assignAddress(err)
 	})
 	return true

@@ -108,14 +108,9 @@ func (h *Host) IsDurable() bool { return h.synced.Load() == h.appended.Load() }
 
 // Allocate assigns an address.
 func (h *Host) Allocate(requested request.Allocation) (result request.Result, err error) {
-	switch {
-	case requested.IsClaim:
-		result.Allocation, err = h.allocator.Claim(requested.ID, requested.Offset)
-	case requested.Allowed != nil:
-		result.Allocation, err = h.allocator.AllocateIn(requested.ID, requested.Allowed)
-	default:
-		result.Allocation, err = h.allocator.Allocate(requested.ID)
-	}
+	result.Allocation, err = h.allocator.Allocate(allocator.Request{
+		ID: requested.ID, IsClaim: requested.IsClaim, Offset: requested.Offset, Allowed: requested.Allowed,
+	})
 	result.Allocation = h.allocator.SetAttributes(result.Allocation, requested.Attributes)
 	return result, cmp.Or(err, h.Sync(result.Sequence))
 }

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/ownership"
@@ -130,16 +131,15 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 		return nil
 	}
 	space := d.host.Allocator.CopySpace()
-	immovable := d.host.Owner.CollectLocked()
-	for _, offsets := range []*block.Set{space.Held, space.Delayed, space.Deferred, space.Pinned, space.Static, d.sender.CollectQueued()} {
-		immovable.Or(&offsets.Bitmap)
-	}
+	movable := d.host.Allocator.FilterTransferable(space.Owned, hold.TransferAlways)
+	movable.Subtract(d.host.Owner.CollectLocked())
+	movable.Subtract(d.sender.CollectQueued())
 	freeCount := space.Ready.Count() + space.Delayed.Count()
 	spareCount, exportableCount := min(freeCount/2, freeCount-3*d.policy.CountRetained()/2), d.policy.CountExportable()
 	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
 		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })
 		for _, span := range spans {
-			if span.Count() > spareCount || immovable.CountInSpan(span) > 0 {
+			if span.Count() > spareCount || movable.CountInSpan(span) < span.Count() {
 				continue
 			}
 			recipient, found := findRecipient(span)

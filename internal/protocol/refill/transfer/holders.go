@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/protocol/ownership"
 )
 
@@ -20,7 +21,7 @@ func (s *Sender) SendToHolders(states ...epoch.State) *block.Set {
 			offsets := entry.CollectOffsets().CopyIntersection(s.host.Allocator.CopySpace().Owned)
 			owned.Or(&offsets.Bitmap)
 			offsets.AndNot(&s.CollectQueued().Bitmap)
-			if free := s.host.Allocator.FilterUnused(offsets); !free.IsEmpty() {
+			if free := s.host.Allocator.FilterTransferable(offsets, hold.TransferOnDemand); !free.IsEmpty() {
 				s.SendGrants(free, ownership.Recipient{ID: entry.Holder})
 			}
 		}

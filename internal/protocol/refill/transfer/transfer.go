@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -109,15 +110,14 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 // CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
-// CopyTransferable returns the allocator's space. Its Ready, Delayed, Deferred and Pinned lack
-// the addresses that wait for an export, that are retained, or that a closure has locked.
+// CopyTransferable returns the allocator's space. Its free sets lack the addresses
+// that wait for an export, that are retained, or that a closure has locked.
 func (s *Sender) CopyTransferable() allocator.Space {
 	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
 	withheld.Or(&space.Retained.Bitmap)
-	if withheld.Or(&s.host.Owner.CollectLocked().Bitmap); !withheld.IsEmpty() {
-		for _, free := range []*block.Set{space.Ready, space.Delayed, space.Deferred, space.Pinned} {
-			free.AndNot(&withheld.Bitmap)
-		}
+	withheld.Or(&s.host.Owner.CollectLocked().Bitmap)
+	for _, free := range space.ListFreeSets() {
+		free.Subtract(withheld)
 	}
 	return space
 }
@@ -163,7 +163,8 @@ func (s *Sender) AdoptGrant(grant Grant) error {
 
 // transferNow calls done once the records may be sent, or at once if there are none.
 func (s *Sender) transferNow(offsets *block.Set, recipient ownership.Recipient, done func(Grant)) {
-	unused, delays := s.host.Allocator.FilterUnused(offsets), s.host.Allocator.ListDelays(offsets)
+	unused := s.host.Allocator.FilterTransferable(offsets, hold.TransferOnDemand)
+	delays := s.host.Allocator.ListDelays(unused)
 	handleRecords := func(records ring.Records) {
 		s.host.Counters.Increment("refill.grants_sent")
 		grant := Grant{Records: records}

@@ -64,7 +64,7 @@ var Mutations = []Mutation{
 	removeRule("quorum-write-without-log",
 		Edit{"protocol/membership/voter.go", "v.appendDurable(entryStoredWrite, stored)", ""}),
 	removeRule("reply-before-sync",
-		Edit{"core/allocator/allocator.go", "Sequence: a.lastSequence", "Sequence: 0"}),
+		Edit{"core/allocator/allocate.go", "Sequence: a.lastSequence", "Sequence: 0"}),
 	removeRule("no-causal-flush",
 		Edit{"protocol/overlay/routing.go", "if m.needsRing() || ", "if !l.hasSummary || "}),
 	removeRule("no-causal-hold",

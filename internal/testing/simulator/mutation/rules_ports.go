@@ -9,7 +9,7 @@ var portMutations = []Mutation{
 	removeTestedRule("restart-forgets-retention", Test{"test/containers", "TestAddressStaysOnItsHostAfterARestart"},
 		Edit{"runtime/release/ports.go", "r.AwaitRemoval(offsetByPath)", ""}),
 	removeTestedRule("transfer-ignores-retention", Test{"internal/protocol/refill", "TestLeaveNamesThePublishedPorts"},
-		Edit{"core/allocator/space.go", "a.retained = *offsets", ""}),
+		Edit{"core/allocator/transitional.go", "a.holds.ReplaceHolds(hold.Cleanup, offsets)", ""}),
 	removeTestedRule("delete-trusts-portmap", Test{"test/containers", "TestAddressGetsNoHolderAfterADelete"},
 		Edit{"runtime/cni/plugin/vethdelete.go", "if d.checkRecordedRemoval(id, record) == nil {", "{"}),
 	removeTestedRule("skipped-removal-ends-retention", Test{"internal/runtime/release", "TestRetentionOutlasts"},

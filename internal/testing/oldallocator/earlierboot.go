@@ -1,4 +1,4 @@
-package allocator
+package oldallocator
 
 // RestoreBoots sets the Boot of the allocation of each ID, for a log of cluster version 1, which records none.
 func (a *Allocator) RestoreBoots(boots map[string]Boot) {

@@ -1,4 +1,4 @@
-package allocator
+package oldallocator
 
 import "ringlet/internal/core/block"
 

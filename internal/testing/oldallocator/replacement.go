@@ -1,4 +1,4 @@
-package allocator
+package oldallocator
 
 // ReleaseForClaim releases holder, whose address claimantID asks for. It does nothing if holder
 // has been requested again, or if anything but holder and the gate would refuse that claim.

@@ -1,0 +1,145 @@
+package allocator
+
+import (
+	"fmt"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
+	"ringlet/internal/core/hold"
+)
+
+// Request asks for an address for ID. The zero value of the other fields makes it an ordinary request for any address.
+type Request struct {
+	ID string
+
+	// IsClaim makes it a named request, for the address at Offset.
+	IsClaim bool
+	Offset  block.Offset
+	// IsStatic means that a starting container has chosen Offset. The allocation then pins it.
+	IsStatic bool
+	// IsConfigured means that the interface that has the address at Offset, or may hide it, is the one of ID.
+	IsConfigured bool
+
+	// Allowed, if not nil, limits an ordinary request.
+	Allowed *block.Set
+	// AcceptsPinned lets an ordinary request use every tier, because no reachable host has another address.
+	AcceptsPinned bool
+}
+
+// Allocate returns the allocation of request.ID, and creates one if it has none.
+func (a *Allocator) Allocate(request Request) (Allocation, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	allocation := a.byID[request.ID]
+	isNew := allocation == nil || (request.IsClaim && allocation.Offset != request.Offset)
+	if isNew {
+		offset, err := a.selectOffset(request)
+		if err != nil {
+			return Allocation{}, err
+		}
+		allocation = a.createAllocation(request.ID, offset)
+	} else {
+		a.markRequested(allocation)
+	}
+	if request.IsStatic && a.holds.IsOwned(allocation.Offset) && !a.holds.HasHold(hold.Pinned, allocation.Offset) {
+		a.pinOffset(allocation.Offset)
+		allocation.Sequence = a.lastSequence
+	}
+	result := *allocation
+	result.IsNew = isNew
+	return result, nil
+}
+
+// selectOffset returns the address for a new allocation of request.
+func (a *Allocator) selectOffset(request Request) (block.Offset, error) {
+	switch {
+	case request.IsClaim:
+		return request.Offset, a.checkClaim(request)
+	case a.mode != Open:
+		return 0, ErrNotReady
+	case a.quarantined.AwaitsFirstScan():
+		return 0, errUnscanned
+	}
+	if offset, isFound := a.selectFree(request); isFound {
+		return offset, nil
+	}
+	if request.Allowed == nil {
+		a.quarantined.RequestScanForShortage()
+	} else if a.holds.GetHeld(hold.Quarantined).Intersects(&request.Allowed.Bitmap) {
+		return 0, errOnlyQuarantined
+	}
+	return 0, ErrNoSpace
+}
+
+// checkClaim returns an error unless a named request may have its address now.
+func (a *Allocator) checkClaim(request Request) error {
+	named := hold.NamedRequest{IsStatic: request.IsStatic, IsConfigured: request.IsConfigured}
+	reason, isRefused := a.holds.FindRefusal(request.Offset, named)
+	existing := a.byID[request.ID]
+	switch {
+	// The other holds are the owner's business, and the caller obtains the address from it after ErrNotOwned.
+	case isRefused && reason.GetRule().Named != hold.NamedIfConfigured:
+		return a.explainHold(reason, request.Offset)
+	case existing != nil:
+		return fmt.Errorf("%w: %q holds %s", ErrIDInUse, existing.ID, a.Plan().ToAddress(existing.Offset))
+	case a.mode == Closed:
+		return ErrNotReady
+	case !a.holds.IsOwned(request.Offset):
+		return ErrNotOwned
+	case isRefused:
+		return a.explainHold(reason, request.Offset)
+	case a.quarantined.AwaitsFirstScan():
+		return errUnscanned
+	default:
+		return nil
+	}
+}
+
+func (a *Allocator) createAllocation(id string, offset block.Offset) *Allocation {
+	if a.byID[id] != nil || a.byOffset[offset] != nil || !a.holds.IsOwned(offset) {
+		panic(fmt.Sprintf("allocator: ID %q has an allocation, or offset %d is allocated or not owned", id, offset))
+	}
+	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
+	allocation := a.applyAssign(id, offset)
+	a.recordEvent(allocation, Allocated)
+	a.createdCount++
+	a.quarantined.RequestScanIfNeeded()
+	a.checkWatch()
+	return allocation
+}
+
+// InheritAllocation records an allocation that an earlier state of this host has made, unless its ID or
+// address has a holder. It adopts nothing, so the allocation is in ListUnowned until its owner grants the address.
+func (a *Allocator) InheritAllocation(inherited Allocation) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.byID[inherited.ID] != nil || a.byOffset[inherited.Offset] != nil {
+		return
+	}
+	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], inherited.ID, inherited.Offset))
+	allocation := a.applyAssign(inherited.ID, inherited.Offset)
+	allocation.Attributes, allocation.Boot = inherited.Attributes, inherited.Boot
+	a.logAttributes(allocation)
+	allocation.Sequence = a.lastSequence
+}
+
+// applyAssign makes id the holder of offset. In a replay, it replaces any previous holder.
+func (a *Allocator) applyAssign(id string, offset block.Offset) *Allocation {
+	if previous := a.byOffset[offset]; previous != nil {
+		delete(a.byID, previous.ID)
+	}
+	allocation := &Allocation{ID: id, Offset: offset, Boot: a.boot, Sequence: a.lastSequence}
+	allocation.Kind = container.GetDefaultKind(id)
+	a.byID[id], a.byOffset[offset] = allocation, allocation
+	a.quarantined.RecordAllocation(offset)
+	a.holds.AddHold(hold.Allocated, offset)
+	a.markRequested(allocation)
+	allocation.FirstRevision = allocation.Revision
+	return allocation
+}
+
+func (a *Allocator) markRequested(allocation *Allocation) {
+	a.quarantined.RecordRequest(allocation.Offset)
+	allocation.Revision = a.lastRevision.Add(1)
+	allocation.RequestedAt = a.loop.Now()
+}

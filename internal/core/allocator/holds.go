@@ -1,0 +1,66 @@
+package allocator
+
+import (
+	"maps"
+	"slices"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
+)
+
+// HasHold reports whether offset is held for reason.
+func (a *Allocator) HasHold(reason hold.Reason, offset block.Offset) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.holds.ExpireReuseDelays(a.loop.Now())
+	return a.holds.HasHold(reason, offset)
+}
+
+// Plan returns the address plan, which covers every offset that the allocator has returned.
+func (a *Allocator) Plan() *block.Plan { return a.plan.Load() }
+
+// SetPlan applies a plan that the log already holds. No later request gets an
+// address that it reserves. Existing allocations remain.
+func (a *Allocator) SetPlan(plan *block.Plan) {
+	if plan == a.Plan() {
+		return
+	}
+	reserved, static := plan.ListUnavailable()
+	var shared block.Set
+	for _, reservation := range plan.ListReservations() {
+		if span, _ := plan.ToSpan(reservation.Prefix); reservation.IsShared {
+			shared.AddSpan(span)
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.plan.Store(plan)
+	ended := a.holds.ReplaceHolds(hold.Reserved, reserved)
+	ended.Or(&a.holds.ReplaceHolds(hold.Static, static).Bitmap)
+	ended.Or(&a.holds.ReplaceHolds(hold.Shared, &shared).Bitmap)
+	a.quarantineFreed(ended)
+}
+
+// SetListedHolders replaces the holds of hold.ListedHolder by the keys of hostNames, and
+// takes ownership of that map. It runs on the event loop.
+func (a *Allocator) SetListedHolders(hostNames map[block.Offset]string) {
+	if maps.Equal(a.listedHolders, hostNames) {
+		return
+	}
+	var listed block.Set
+	listed.AddMany(slices.Sorted(maps.Keys(hostNames)))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.listedHolders = hostNames
+	a.quarantineFreed(a.holds.ReplaceHolds(hold.ListedHolder, &listed))
+}
+
+// quarantineFreed follows the end of a hold of hold.TierNever on each of ended.
+func (a *Allocator) quarantineFreed(ended *block.Set) {
+	var freed block.Set
+	for tier := range hold.TierNever {
+		freed.Or(&ended.CopyIntersection(a.holds.GetFree(tier)).Bitmap)
+	}
+	a.quarantined.AddUnreserved(&freed)
+	a.checkWatch()
+}

@@ -1,0 +1,276 @@
+// Package quarantine decides when an address without an allocation may be used again.
+//
+// An address enters quarantine, which is the hold hold.Quarantined, when
+//   - its allocation is released, or that release is replayed from the log,
+//   - a scan finds it on an interface without an allocation, or
+//   - the last hold that kept it from every ordinary request ends, such as a reservation.
+//
+// It passes, which ends that hold, with the first complete scan that began after its entry and has not
+// found it. Users know this as the gate. Package gate schedules the scans and says what counts as found.
+package quarantine
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hold"
+)
+
+// urgentScanDivisor makes a scan urgent once it would add over half to the free
+// addresses. See journal/namespace-index.md.
+const urgentScanDivisor = 2
+
+// Entry describes one quarantined address.
+type Entry struct {
+	Offset block.Offset
+	// ReleasedID held the address last. It is empty if that is unknown.
+	ReleasedID string
+	// Namespace is the one that was recorded for ReleasedID, if any.
+	Namespace container.Namespace
+	// Since is the loop time of the entry.
+	Since time.Duration
+	// IsConfigured means that the latest scan found the address, or an interface of Namespace that may hide it.
+	IsConfigured bool
+}
+
+// record is an Entry with the fields that only this package reads.
+type record struct {
+	Entry
+	// number orders the records, and compares them with the start of a scan or a search.
+	number uint64
+	// boot is the one in which Namespace was recorded.
+	boot container.Boot
+	// isUnlocated means that the holder has no recorded namespace of its own. It may be a virtual machine.
+	isUnlocated bool
+	// isUnseen means that isUnlocated is set, and that no scan has found the address while it was allocated.
+	isUnseen bool
+	// earlierPass says whether a replayed release had passed before the restart.
+	earlierPass          Pass
+	configurationTimeout time.Duration
+}
+
+// Pass is what the log shows about the end of a release's quarantine.
+type Pass uint8
+
+// The values of Pass.
+const (
+	notPassed Pass = iota
+	// PassPresumed is for a log below cluster version 4, which records no passes.
+	PassPresumed
+	// PassLogged means that the log has the entry of Config.LogPass.
+	PassLogged
+)
+
+// Release is an address and its former holder.
+type Release struct {
+	Offset block.Offset
+	ID     string
+	Boot   container.Boot
+	container.Attributes
+}
+
+// Config holds the parts of the allocator that a quarantine uses. Its functions are called with Mutex locked.
+type Config struct {
+	// Mutex guards Holds and the List.
+	Mutex *sync.Mutex
+	Loop  env.Loop
+	Holds *hold.Table
+	// GetBoot returns the current boot.
+	GetBoot func() container.Boot
+	// IsClosed reports whether the allocator allows no new allocation.
+	IsClosed func() bool
+	// LogPass appends the log entry of a pass, and returns its sequence number.
+	LogPass func(block.Offset) (sequence uint64)
+	// HandleScanEnd follows the passes of each scan.
+	HandleScanEnd func()
+}
+
+// List is the allocator's side of a quarantine. Unless noted, its methods require Config.Mutex.
+type List struct {
+	config Config
+	holds  *hold.Table
+	// hostNamespace is the daemon's own network namespace.
+	hostNamespace container.Namespace
+
+	records map[block.Offset]record
+	// order lists the records, oldest first, except those that a running FinishScan has taken.
+	// An element is obsolete unless the record of its offset has its number.
+	order      []recordKey
+	lastNumber uint64
+	// unreserved holds the quarantined addresses without a record, because a reservation of any size can end.
+	// unreservedScanCount counts the scans that began too early for them.
+	unreserved          block.Set
+	unreservedScanCount uint64
+	// started holds the addresses that a scan has found since their latest request, and
+	// unrequested the allocated ones without a request since the latest scan began.
+	started, unrequested block.Set
+
+	// scanCount counts the scans that have begun, and unscannedCount the entries since the latest of them.
+	scanCount      uint64
+	unscannedCount int
+	// awaitsFirstScan is true from the start of the first scan until a complete one has ended.
+	awaitsFirstScan bool
+	// lastReplayedNumber is lastNumber at the start of the first scan.
+	lastReplayedNumber uint64
+	// lastSearchedNumber is lastNumber at the start of the latest search that has succeeded.
+	lastSearchedNumber uint64
+	// unsearched holds the replayed releases that the latest scan has not passed for lack of a search.
+	unsearched block.Set
+
+	// requestScan is nil while the quarantine is disabled.
+	requestScan func(isUrgent bool)
+	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
+	isRequested, isUrgent bool
+}
+
+type recordKey struct {
+	number uint64
+	offset block.Offset
+}
+
+// AddRelease quarantines an address that is about to lose its allocation, or whose release is replayed.
+func (l *List) AddRelease(release Release) {
+	if l.requestScan == nil {
+		l.holds.BeginReuseDelay(release.Offset, l.config.Loop.Now())
+		return
+	}
+	l.addRecord(release)
+	l.unscannedCount++
+	l.RequestScanIfNeeded()
+}
+
+func (l *List) addRecord(release Release) {
+	offset := release.Offset
+	hasOwnNamespace := release.Namespace.IsKnown() && !release.Namespace.Matches(l.hostNamespace)
+	// Docker moves each interface from the host, which gives its namespace a peer ID. So every scan reads it.
+	isUnlocated := !hasOwnNamespace && release.Kind != container.KindDocker
+	l.lastNumber++
+	l.records[offset] = record{
+		Entry:                Entry{Offset: offset, ReleasedID: release.ID, Namespace: release.Namespace, Since: l.config.Loop.Now()},
+		number:               l.lastNumber,
+		boot:                 release.Boot,
+		isUnlocated:          isUnlocated,
+		isUnseen:             isUnlocated && !l.started.Contains(offset),
+		configurationTimeout: release.ConfigurationTimeout,
+	}
+	l.order = append(l.order, recordKey{l.lastNumber, offset})
+	l.unreserved.Remove(offset)
+	l.holds.AddHold(hold.Quarantined, offset)
+}
+
+// AddUnreserved quarantines offsets, which have just become free. They may be on an
+// interface although they had no allocation, as a router's address is.
+func (l *List) AddUnreserved(offsets *block.Set) {
+	if l.requestScan == nil || offsets.IsEmpty() {
+		return
+	}
+	l.holds.AddHolds(hold.Quarantined, offsets)
+	l.unreserved.Or(&offsets.Bitmap)
+	l.unreservedScanCount = l.scanCount
+	l.unscannedCount += offsets.Count()
+	l.RequestScanIfNeeded()
+}
+
+// RecordAllocation must precede the hold.Allocated of offset, which ends its quarantine.
+func (l *List) RecordAllocation(offset block.Offset) {
+	if l.holds.HasHold(hold.Quarantined, offset) {
+		delete(l.records, offset)
+		l.unreserved.Remove(offset)
+	}
+}
+
+// RecordRequest follows each request that returns offset. Its container may be a new one, which no scan has seen.
+func (l *List) RecordRequest(offset block.Offset) {
+	l.started.Remove(offset)
+	l.unrequested.Remove(offset)
+}
+
+// ReplayPass records that the replayed release of offset had passed. The address still waits for the first scan.
+func (l *List) ReplayPass(offset block.Offset, pass Pass) {
+	if replayed, isFound := l.records[offset]; isFound && (pass == PassLogged || replayed.isUnlocated) {
+		replayed.earlierPass = pass
+		l.records[offset] = replayed
+	}
+}
+
+// AwaitsFirstScan reports whether any free address may be on an interface, because no scan has been complete.
+func (l *List) AwaitsFirstScan() bool { return l.awaitsFirstScan }
+
+// IsConfigured returns the Entry.IsConfigured of offset.
+func (l *List) IsConfigured(offset block.Offset) bool { return l.records[offset].IsConfigured }
+
+// GetNamespace returns the Entry.Namespace of offset, if it was recorded during this boot.
+func (l *List) GetNamespace(offset block.Offset) container.Namespace {
+	if released := l.records[offset]; released.boot == l.config.GetBoot() {
+		return released.Namespace
+	}
+	return container.Namespace{}
+}
+
+// CountUnsearched returns how many owned addresses were replayed from the log and wait for the first search.
+func (l *List) CountUnsearched() int {
+	return int(l.unsearched.AndCardinality(&l.holds.GetOwned().Bitmap))
+}
+
+// RequestScanIfNeeded follows each change that lowers the number of free addresses.
+func (l *List) RequestScanIfNeeded() {
+	if l.unscannedCount > 0 {
+		l.postScanRequest(l.unscannedCount > l.holds.CountFree(hold.TierDelayed)/urgentScanDivisor)
+	}
+}
+
+// RequestScanForShortage runs when no address is free. A quarantined one may have left its interface.
+func (l *List) RequestScanForShortage() {
+	if !l.holds.GetHeld(hold.Quarantined).IsEmpty() {
+		l.postScanRequest(true)
+	}
+}
+
+func (l *List) postScanRequest(isUrgent bool) {
+	if becomesUrgent := isUrgent && !l.isUrgent; !l.isRequested || becomesUrgent {
+		l.isRequested, l.isUrgent = true, isUrgent
+		l.config.Loop.Post(func() { l.requestScan(isUrgent) })
+	}
+}
+
+// NewSnapshotBuffer returns the argument of CaptureSnapshot. It locks Config.Mutex itself, and only
+// briefly: requests must wait neither for the growth of the buffer nor for its page faults.
+func (l *List) NewSnapshotBuffer() []Release {
+	l.config.Mutex.Lock()
+	recordCount := len(l.records)
+	l.config.Mutex.Unlock()
+	buffer := slices.Grow([]Release(nil), recordCount+recordCount/8)
+	clear(buffer[:cap(buffer)])
+	return buffer
+}
+
+// CaptureSnapshot returns the addresses to quarantine after a restart, and appends to buffer those of their
+// holders that may still have the address. The first scan covers the unreserved addresses anyway.
+func (l *List) CaptureSnapshot(buffer []Release) (offsets []block.Offset, releases []Release) {
+	for offset, released := range l.records {
+		mayBeStarting := released.earlierPass == PassPresumed && released.configurationTimeout > 0
+		if released.ReleasedID != "" && (released.earlierPass == notPassed || mayBeStarting) {
+			attributes := container.Attributes{Namespace: released.Namespace, ConfigurationTimeout: released.configurationTimeout}
+			buffer = append(buffer, Release{offset, released.ReleasedID, released.boot, attributes})
+		}
+	}
+	return l.holds.GetHeld(hold.Quarantined).CopyDifference(&l.unreserved).ToArray(), buffer
+}
+
+// CheckInvariants returns an error if the records differ from the holds.
+func (l *List) CheckInvariants() error {
+	quarantined := l.holds.GetHeld(hold.Quarantined)
+	if len(l.records)+l.unreserved.Count() != quarantined.Count() {
+		return fmt.Errorf("quarantine: %d offsets are held, but %d have a record and %d are unreserved",
+			quarantined.Count(), len(l.records), l.unreserved.Count())
+	}
+	if allocated := quarantined.CopyIntersection(l.holds.GetHeld(hold.Allocated)); !allocated.IsEmpty() {
+		return fmt.Errorf("quarantine: the offsets %.200s are also allocated", allocated)
+	}
+	return nil
+}
