@@ -20,4 +20,6 @@
 
 **Fourth fix.** A foreign node, or the founder among new nodes, still filled an empty record while no pod's containers were ready. An earlier proof called that unavoidable, but assumed that nothing else outlasts the record. Every agent that reads an ID now copies it, with the installation's UID, to the ConfigMap `ringlet-cluster-backup`, which Helm does not manage. An unconfirmed node fills an empty record with that ID instead of its own. The tests are `TestForeignNodeIsRefusedWhileEveryMemberRestarts`, `TestNewNodeRecordsNoSecondClusterWhileEveryMemberRestarts` and `TestMemberWritesTheBackupAfterARefusalOrADeletion`. It costs one request at each start of a pod, and the permission to write that ConfigMap.
 
-**Still open.** If no pod of this release has read an ID during this installation, and no pod is ready, the first node with a state fills the record. That takes a reinstallation without the record, or a first upgrade from a80d4a5 that empties it. No fix is possible that keeps the promise that a new installation continues the nodes' cluster: no object then names a cluster, so a foreign node and a rightful one read the same replies, and the rightful one must fill the record. The expected failure is `TestForeignNodeStaysUnreadyWhileNoPodIsReady`.
+**Fifth fix.** After a reinstallation without the record, the first node with a state still filled it. We had called that unavoidable, because a new installation must continue the nodes' cluster. But the key's Secret outlasts an installation too. The backup now belongs to that Secret instead of the ServiceAccount, so one key founds one cluster, and a reinstallation continues it. Without a backup, a node with an unconfirmed state records nothing. It writes its cluster's ID to the record's field `unconfirmedClusterID`, which keeps fresh nodes from recording a second cluster beside its pods, and the operator decides with the value `clusterID`. The tests are `TestForeignNodeStaysUnreadyWhileNoPodIsReady` and `TestReinstallationWithTheSameSecretFoundsNoSecondCluster`.
+
+**Remains.** If the operator deletes both ConfigMaps, and most nodes are fresh, they can record a new cluster before any old node's pod has started. The old nodes are then refused, but their running pods keep their addresses.

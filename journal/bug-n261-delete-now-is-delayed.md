@@ -16,4 +16,4 @@
 
 **Third fix.** The hook did not run with `--no-hooks` or under Argo CD. The two objects, now named `ringlet-pod-reader`, are ordinary ones, with the annotations that keep Helm and Argo CD from pruning them. That test now upgrades with `--no-hooks`. Argo CD was not available for a test.
 
-**Still open.** Another tool may prune them, and so does Helm if this chart was installed and never upgraded. A terminating pod of this release then ignores that command while its successor is unready. The older role reads no pods, and an EndpointSlice has no deadline, so the agent cannot tell the command from the deletion that it must outlast (N227). The expected failure is `TestDeletedPodStopsAtItsDeadlineAfterARollback`.
+**Closed.** The oldest chart to which a release can roll back is now that of 4c224661, whose role lists pods. The second Role, the search for successors in EndpointSlices and the expected failure are deleted.

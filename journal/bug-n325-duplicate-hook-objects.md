@@ -11,3 +11,5 @@
 **Test.** `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback` passes the release's manifest and hooks to Kustomize, and waits for the removal. It failed with the earlier template.
 
 **Cost.** The two objects disappear shortly after `helm uninstall` returns, and not before.
+
+**Later.** These objects were deleted with the support for rollbacks to a80d4a5.

@@ -149,10 +149,8 @@ func (c *cluster) installChart(version string, values ...string) {
 }
 
 func (c *cluster) formatInstallCommand(version string, values ...string) []string {
-	defaults := []string{"cidr=" + blockCIDR, "maxSurge=50%", "nodeSelector.release=first"}
-	if version == newVersion {
-		defaults = append(defaults, "minReadySeconds=0", "staticAddresses.default={"+staticAddress+",10.64.0.0/28,fd00:32::9}")
-	}
+	defaults := []string{"cidr=" + blockCIDR, "maxSurge=50%", "nodeSelector.release=first", "minReadySeconds=0",
+		"staticAddresses.default={" + staticAddress + ",10.64.0.0/28,fd00:32::9}"}
 	return []string{"helm", "upgrade", "--install", "ringlet", c.sharedDirectory + "/ringlet-" + version + ".tgz",
 		"--namespace", "kube-system", "--set", strings.Join(append(defaults, values...), ",")}
 }

@@ -18,11 +18,26 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 			c.addNodes("a-1", "a-2")
 			c.nodes["a-1"].runCommand("sh", "-ec", "mkdir /opt/disk; mount -t tmpfs disk /opt/disk; mkdir /opt/disk/data; ln -s /opt/disk/data /var/lib/ringlet")
 			c.nodes["a-2"].runCommand("ln", "-sf", pluginDirectory+"/portmap", "/opt/cni/bin")
+			for _, node := range c.nodes {
+				node.runCommand("sh", "-ec", `cp "$0/host-local" /opt/cni/bin; echo "$1" >/etc/cni/net.d/10-containerd-net.conflist`,
+					pluginDirectory, `{"cniVersion": "1.0.0", "name": "containerd-net", "plugins": [
+						{"type": "ptp", "ipam": {"type": "host-local", "subnet": "10.88.0.0/16"}}]}`)
+			}
 			c.installDefaultChart()
 			c.waitForReadyNodes()
 			installationID := c.runKubectl("--namespace", "kube-system", "get", "serviceaccount/ringlet", "--output", "jsonpath={.metadata.uid}")
 			c.nodes["a-2"].waitForOutput(`"installation_id":"`+installationID+`"`, "cat", "/var/lib/ringlet/kubernetes.json")
 		}},
+		{"containerd's default network configuration", func() {
+			c.runKubectl("apply", "--filename", "testdata/churn.yaml")
+			c.waitForRollout("deployment/churn")
+			require.NotContains(t, c.runKubectl("get", "pods", "--output", "wide"), "10.88.")
+			c.runKubectl("delete", "deployment/churn", "--cascade=foreground")
+			for _, node := range c.nodes {
+				node.runCommand("rm", "/etc/cni/net.d/10-containerd-net.conflist.ringlet-disabled")
+			}
+		}},
+		{"new image under a ResourceQuota", c.checkResourceQuota},
 		{"deleted and replaced directories", c.checkDirectories},
 		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
 		{"allocation before a replaced link target is mounted", c.checkReplacedLinkTarget},
@@ -62,6 +77,17 @@ func (c *cluster) formatDefaultInstallation(flags ...string) []string {
 
 func (c *cluster) installDefaultChart(flags ...string) {
 	c.control.runCommand(c.formatDefaultInstallation(flags...)...)
+}
+
+// The API server validates the hook's pod against the quota.
+func (c *cluster) checkResourceQuota() {
+	c.runKubectl("--namespace", "kube-system", "create", "quota", "compute", "--hard", "requests.cpu=100,requests.memory=100Gi")
+	c.control.waitForOutput("requests.cpu", "kubectl", "--namespace", "kube-system", "get", "quota/compute", "--output", "jsonpath={.status.used}")
+	rendered := c.control.runCommand(c.formatDefaultInstallation("--set", "image.tag=next", "--dry-run=server")...)
+	_, hooks, _ := strings.Cut(rendered, "HOOKS:")
+	hooks, _, _ = strings.Cut(hooks, "MANIFEST:")
+	require.Contains(c.t, c.control.runCommand("sh", "-ec", `echo "$0" | kubectl create --dry-run=server --filename -`, hooks), "ringlet-image-check created")
+	c.runKubectl("--namespace", "kube-system", "delete", "quota/compute")
 }
 
 func (c *cluster) checkDirectories() {
@@ -202,5 +228,5 @@ func (c *cluster) checkMissingImage() {
 	c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
 	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "status.phase=Running", "--now")
 	_, violation := c.nodes["a-1"].tryCommand("ringlet", "allocate", "rebooted")
-	knownbug.ExpectFailure(c.t, "N74", violation)
+	knownbug.ExpectFailure(c.t, "N74", violation, "cannot reach the daemon")
 }

@@ -32,15 +32,10 @@ func (c *cluster) checkUpgradeRendering() {
 		"halted:true,halted:false,down:false":              "halted",
 	} {
 		setEndpoints(endpoints)
-		require.Contains(c.t, runHelm("--dry-run=server", "--set", "image.tag=other"), fmt.Sprintf("nodeName: %q", expected), endpoints)
+		rendered := runHelm("--dry-run=server", "--set", "image.tag=other")
+		require.Contains(c.t, rendered, fmt.Sprintf("nodeName: %q", expected), endpoints)
+		require.Equal(c.t, expected == "halted", strings.Contains(rendered, `"requests":{"cpu":0,"memory":0}`), endpoints)
 	}
-
-	// Helm 3 cannot roll back to a kept object that a later revision lacked. This copy of the chart takes every Helm for that release.
-	rendered := c.control.runCommand("sh", "-ec", `cd "$(mktemp -d -p "$SHARED")"; tar -xzf "$0"
-		sed -i 's/hasPrefix "v3."/hasPrefix "v"/' ringlet/templates/rollback-rbac.yaml
-		helm template ringlet ./ringlet --is-upgrade --dry-run=server --show-only templates/rollback-rbac.yaml`, chartPath)
-	require.Equal(c.t, 2, strings.Count(rendered, `"helm.sh/hook":"pre-upgrade"`), rendered)
-	require.NotContains(c.t, rendered, "resource-policy")
 
 	// The role omits a former Secret once a rollout has replaced all of its pods.
 	for index, name := range []string{"second", "third"} {
@@ -70,5 +65,5 @@ func (c *cluster) checkNodeSelector() {
 	if renderUpgrade("client", "release=mistyped") == nil {
 		violation = errors.New("without access to the cluster, the chart accepts a nodeSelector that matches no node")
 	}
-	knownbug.ExpectFailure(c.t, "N408", violation)
+	knownbug.ExpectFailure(c.t, "N408", violation, "accepts a nodeSelector that matches no node")
 }

@@ -14,7 +14,7 @@ import (
 func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 	const invalidSetting = "settings.reuse-delay=60"
 	c := startCluster(t)
-	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractThirdReleaseSource(t, c.sharedDirectory), oldVersion)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractReleasedSource(t, c.sharedDirectory), oldVersion)
 	getOnlyPod := func() string {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
@@ -28,18 +28,13 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			previous := getOnlyPod()
 			c.installChart(newVersion, invalidSetting)
 			c.nodes["a-1"].waitForRingletLog("the rollout halts")
-			// The node stands for one that the rollout had not reached before its reboot.
-			c.nodes["a-1"].runCommand("rm", "/var/lib/ringlet/kubernetes-revision.json")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now")
 			c.runKubectl("--namespace", "kube-system", "delete", "pods", "--all", "--now")
 			c.nodes["a-1"].waitForOutput("10.32.", "ringlet", "allocate", "fallback")
 			require.Equal(t, oldVersion, getStatus(c.nodes["a-1"]).Version)
 		}},
 		{"deletion during the halted rollback", func() {
-			// Only what the next upgrade creates may permit the listing of pods. The chart needs a hook for that only under Helm 3.
-			c.control.runCommand("sh", "-ec", "kubectl --namespace kube-system get roles --output name | grep /ringlet- | grep -v kube-system | xargs kubectl --namespace kube-system delete")
-			hookFlag := fmt.Sprint("--no-hooks=", !strings.HasPrefix(c.control.runCommand("helm", "version", "--short"), "v3."))
-			c.control.runCommand(append(c.formatInstallCommand(newVersion), hookFlag)...)
+			c.installChart(newVersion)
 			previous := getOnlyPod()
 			c.installChart(oldVersion, invalidSetting)
 			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
@@ -55,7 +50,7 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 				helm get manifest ringlet --namespace kube-system >>release.yaml
 				echo 'resources: [release.yaml]' >kustomization.yaml
 				kubectl kustomize .`, c.sharedDirectory)
-			require.Contains(t, output, "ringlet-pod-reader")
+			require.Contains(t, output, "kind: DaemonSet")
 		}},
 		{"nodeSelector that matches no node", c.checkNodeSelector},
 		{"key rotation while another keySecret has halted the rollout", func() {
@@ -76,8 +71,12 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.waitForReadyNodes()
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
+			// The released chart has kept these two objects.
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(),
-				"configmap/ringlet-cluster-backup", "role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader", "role/ringlet-pod-reader-hook", "rolebinding/ringlet-pod-reader-hook")
+				"role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader")
+			c.runKubectl("--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
+			c.runKubectl("--namespace", "kube-system", "delete", "secret/ringlet-key")
+			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")
 			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
 		}},
 	})

@@ -111,7 +111,7 @@ func (c *cluster) checkUpgrade() {
 	require.Equal(c.t, key, c.readClusterKey())
 }
 
-// The first web pods, and the static one, were attached by ptp.
+// The first web pods, and the static one, were attached by the released plugin.
 func (c *cluster) checkOldPods() {
 	c.runKubectl("scale", "deployment/web", "--replicas=18")
 	c.waitForRollout("deployment/web")

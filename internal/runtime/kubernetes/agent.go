@@ -44,9 +44,6 @@ type agent struct {
 	installationID, confirmedInstallationID string
 	// fallback is nil unless this pod runs the daemon of a previous one.
 	fallback *process
-	// needsEarlierRevision means that saveRevisionOfEarlierRelease is to search, from revisionSearchTime on.
-	needsEarlierRevision bool
-	revisionSearchTime   time.Time
 	// stopFallbackSocket ends the fallback's serveServiceCIDRs.
 	stopFallbackSocket func()
 	// isRunningDaemon is true during runDaemon, and while the fallback runs. waitForSuccessor reads it concurrently.
@@ -92,6 +89,11 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		return err
 	}
 	defer a.keys.Close()
+	if a.lock.tryAcquire() {
+		// The node must not start pods with another allocator while this pod waits for the API server.
+		a.logWarning(a.disableOverridingConfigs())
+		a.lock.releaseLock()
+	}
 	// A previous pod serves until this one can start the daemon.
 	if !a.retryUntilSuccess(ctx, a.prepareSettings) || !a.retryUntilSuccess(ctx, a.prepareKeys) {
 		return nil
@@ -134,14 +136,12 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 // withdrawDepartedNode makes the node and the pod unready after `leave`.
 func (a *agent) withdrawDepartedNode() {
 	a.providesFallback.Store(false)
-	a.logWarning(errors.Join(errLeft, a.options.removeNetworkConfig(), a.options.setReadiness(false)))
+	a.logWarning(errors.Join(errLeft, a.withdrawNode()))
 }
 
 // prepareDaemon follows prepareSettings, and ends like acquireLock.
 func (a *agent) prepareDaemon(ctx context.Context) {
 	a.waitForRecord(ctx)
-	a.needsEarlierRevision, a.revisionSearchTime = a.joinedID != "", time.Time{}
-	a.saveRevisionOfEarlierRelease(ctx)
 	a.acquireLock(ctx)
 }
 

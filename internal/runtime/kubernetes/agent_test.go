@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -49,7 +50,6 @@ type fakeAPIServer struct {
 	// pods holds the items of every list of pods. A list without a field selector also has podsOfOtherNodes.
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
-	controllerRevisions    []string
 	forbidsSecret          bool
 	forbidsBackup          bool
 	serviceCIDR            string
@@ -58,6 +58,8 @@ type fakeAPIServer struct {
 	isHung atomic.Bool
 	// installationCount determines the UID in the token of a new agent.
 	installationCount int
+	// secretCount determines the UID of the Secret.
+	secretCount int
 }
 
 func newFakeAPIServer(podStates ...string) *fakeAPIServer {
@@ -103,8 +105,6 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		fmt.Fprint(writer, f.node)
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
 		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
-	case name == "controllerrevisions":
-		fmt.Fprintf(writer, `{"items": [%s]}`, strings.Join(f.controllerRevisions, ","))
 	case name == "servicecidrs":
 		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":
@@ -145,9 +145,11 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 				writer.WriteHeader(http.StatusConflict)
 				return
 			}
-			f.data[name], f.version = current.Data, f.version+1
+			maps.Copy(f.data[name], current.Data)
+			f.version++
 		}
 		current.Data, current.Metadata.ResourceVersion = f.data[name], strconv.Itoa(f.version)
+		current.Metadata.UID = fmt.Sprint(name, "-", f.secretCount)
 		_ = json.NewEncoder(writer).Encode(current)
 	}
 }
@@ -318,6 +320,26 @@ func TestSettingsFollowTheNodeAndItsReadyPeers(t *testing.T) {
 	fake.node = `{"spec": {"taints": [{"key": "` + uninitializedTaint + `"}]}}`
 	_, err := newAgent(t, fake).discoverSettings(t.Context(), "")
 	require.ErrorContains(t, err, "zone is unknown")
+}
+
+func TestUninitializedNodeWaitsOnlyForAValueThatItLacks(t *testing.T) {
+	for name, test := range map[string]struct{ site, label, machineIDSource, expectedError string }{
+		"configured site":    {site: "a"},
+		"label of a kubelet": {label: "a"},
+		"no site":            {expectedError: "set the value site"},
+		"no providerID":      {site: "a", machineIDSource: "providerID", expectedError: "change machineIDSource"},
+	} {
+		fake := newFakeAPIServer()
+		fake.node = fmt.Sprintf(`{"metadata": {"labels": {"zone": %q}}, "spec": {"taints": [{"key": %q}]}}`, test.label, uninitializedTaint)
+		local := newAgent(t, fake)
+		local.options.site, local.options.machineIDSource = test.site, test.machineIDSource
+		if err := local.prepareSettings(t.Context()); test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+		} else {
+			require.NoError(t, err, name)
+			require.Equal(t, "a", local.settings.Site, name)
+		}
+	}
 }
 
 func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {

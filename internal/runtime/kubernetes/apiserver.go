@@ -60,7 +60,6 @@ type node struct {
 type pod struct {
 	Metadata struct {
 		Name, DeletionTimestamp string
-		Labels                  map[string]string
 	}
 	Spec struct {
 		NodeName string
@@ -74,7 +73,6 @@ type pod struct {
 		}
 		Containers []struct {
 			Args      []string
-			Env       []struct{ Name, Value string }
 			Resources struct{ Requests map[string]string }
 		}
 	}
@@ -90,15 +88,14 @@ func (p pod) hasCondition(name string) bool {
 // endpoint is one pod in an EndpointSlice.
 type endpoint struct {
 	Addresses  []netip.Addr
-	Conditions struct{ Ready, Terminating bool }
-	NodeName   string
-	TargetRef  struct{ Name string }
+	Conditions struct{ Ready bool }
 }
 
 // dataObject is a ConfigMap or a Secret.
 type dataObject struct {
 	Metadata struct {
 		ResourceVersion string `json:"resourceVersion"`
+		UID             string `json:"uid,omitempty"`
 	} `json:"metadata"`
 	Data map[string]string `json:"data"`
 }
@@ -194,26 +191,6 @@ type daemonSet struct {
 func (s *apiServer) getDaemonSet(ctx context.Context) (result daemonSet, err error) {
 	err = s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "daemonsets/ringlet"), nil, &result)
 	return result, err
-}
-
-// listPodTemplates returns the templates in the DaemonSet's history, newest first, each with its revisionLabel.
-func (s *apiServer) listPodTemplates(ctx context.Context) (templates []pod, err error) {
-	type controllerRevision struct {
-		Metadata struct{ Labels map[string]string }
-		Revision int64
-		Data     struct{ Spec struct{ Template pod } }
-	}
-	var list struct{ Items []controllerRevision }
-	query := url.Values{"labelSelector": {podSelector}}
-	if err := s.sendRequest(ctx, http.MethodGet, s.formatNamespacedPath("/apis/apps/v1", "controllerrevisions?"+query.Encode()), nil, &list); err != nil {
-		return nil, err
-	}
-	slices.SortFunc(list.Items, func(left, right controllerRevision) int { return cmp.Compare(right.Revision, left.Revision) })
-	for _, item := range list.Items {
-		item.Data.Spec.Template.Metadata.Labels = item.Metadata.Labels
-		templates = append(templates, item.Data.Spec.Template)
-	}
-	return templates, nil
 }
 
 // listServiceCIDRs returns the ranges of the Services' addresses. Before Kubernetes 1.33 the

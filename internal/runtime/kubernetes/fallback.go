@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 // A pod that cannot run its own daemon may have no predecessor to return the node to, as
@@ -55,7 +56,7 @@ func isDaemonVariable(variable string) bool { return strings.HasPrefix(variable,
 func (a *agent) saveRevision(status api.Status) error {
 	variables := slices.DeleteFunc(a.options.formatEnvironment(a.settings), func(variable string) bool { return !isDaemonVariable(variable) })
 	contents, _ := json.Marshal(savedRevision{a.options.revision, variables, a.describeKeys(status)}) // Strings always encode.
-	return updateFile(a.options.getSavedRevisionPath(), contents, 0o600)
+	return nodefs.UpdateFile(a.options.getSavedRevisionPath(), contents, 0o600)
 }
 
 // loadRevision returns the zero value if the file is missing or damaged.
@@ -87,8 +88,6 @@ func (a *agent) serveFallback(ctx context.Context, duration time.Duration) {
 		status, err := a.getStatus(ctx)
 		if err == nil {
 			answerTime, awaitsRelease = time.Now(), a.fallback == nil
-		} else {
-			a.saveRevisionOfEarlierRelease(ctx)
 		}
 		switch variables := a.loadFallbackVariables(); {
 		case a.fallback == nil && api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):

@@ -75,7 +75,7 @@ func newNodeOfEarlierInstallation(t *testing.T) *testNode {
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
 	node.mountKey()
 	node.startPod(podSpec{}).waitUntilReady(t).stop()
-	node.fake.editObjects(func() { node.fake.installationCount++ })
+	node.fake.editObjects(func() { node.fake.installationCount++; node.fake.secretCount++ })
 	return node
 }
 
@@ -93,7 +93,7 @@ func (p *testPod) waitForReadinessOrLog(t *testing.T, message string) (isReady b
 func TestForeignNodeStaysUnreadyWithoutARecord(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*testing.T, *testNode){
-		"state of an earlier release": func(t *testing.T, node *testNode) {
+		"state without an installation": func(t *testing.T, node *testNode) {
 			nodeOptions := &options{dataDirectory: node.directory + "/data"}
 			saved := nodeOptions.loadSettings()
 			saved.InstallationID = ""
@@ -120,15 +120,6 @@ func TestForeignNodeStaysUnreadyWithoutARecord(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedNodeStartsBesideAReadyPredecessor(t *testing.T) {
-	t.Parallel()
-	node := newNodeOfEarlierInstallation(t)
-	node.fake.editObjects(func() {
-		node.fake.data[recordName], node.fake.podStates, node.fake.pods = nil, []string{"Ready", "Ready"}, servingPod
-	})
-	node.startPod(podSpec{}).waitUntilReady(t)
-}
-
 func TestConfirmedNodeStartsWithoutTheRecordAndTheAPIServer(t *testing.T) {
 	t.Parallel()
 	node := newNodeOfEarlierInstallation(t)
@@ -148,7 +139,7 @@ func TestForeignNodeObeysTheClusterIDValueWithoutARecord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node := newNodeWithSavedRevision(t)
-			node.fake.editObjects(func() { node.fake.installationCount++; node.fake.data[recordName] = record })
+			node.fake.editObjects(func() { node.fake.installationCount++; node.fake.secretCount++; node.fake.data[recordName] = record })
 			foreign := node.startPodWithClusterID()
 			require.Eventually(t, func() bool {
 				log := readFile(foreign.logPath)

@@ -1,12 +1,10 @@
 package kubernetes
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 )
 
@@ -32,17 +30,4 @@ func (o *options) readInstallationID() string {
 // isMembershipConfirmed reports whether the node is known to have served joinedID during this installation.
 func (a *agent) isMembershipConfirmed() bool {
 	return a.installationID != "" && a.installationID == a.confirmedInstallationID
-}
-
-// confirmByPredecessor reports whether the node has another ready pod of this installation, which
-// confirms its membership. An earlier release's pod has saved no confirmedInstallationID.
-func (a *agent) confirmByPredecessor(ctx context.Context) bool {
-	pods, _ := a.server.listPods(ctx, a.options.nodeName) // The caller retries.
-	hasPredecessor := slices.ContainsFunc(pods, func(other pod) bool {
-		return other.Metadata.Name != a.options.podName && other.Metadata.DeletionTimestamp == "" && other.hasCondition("ContainersReady")
-	})
-	if hasPredecessor {
-		a.confirmedInstallationID = a.installationID
-	}
-	return hasPredecessor
 }

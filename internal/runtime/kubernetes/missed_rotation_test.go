@@ -36,7 +36,7 @@ func TestNodeAcceptsAKeyThatWasRotatedInAnotherSecret(t *testing.T) {
 	setOtherPods := func(secretNames ...string) {
 		var items []string
 		for index, name := range secretNames {
-			items = append(items, formatReadyPod(fmt.Sprint("n", index+2), "2", name))
+			items = append(items, formatReadyPod(fmt.Sprint("n", index+2), name))
 		}
 		nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = strings.Join(items, ",") })
 	}
@@ -55,7 +55,7 @@ func TestNodeWithANeighborRefusesTheKeyOfMostNodes(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()
 	nodes, _ := startLinkedNodes(t, 2)
-	nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = formatReadyPod("n3", "2", "other-key") })
+	nodes[0].fake.editObjects(func() { nodes[0].fake.podsOfOtherNodes = formatReadyPod("n3", "other-key") })
 	require.False(t, nodes[0].startPod(newWrongKeySpec(t)).waitForReadinessOrLog(t, "do not match"))
 }
 
@@ -70,4 +70,9 @@ func TestRollbackToARetiredKeyHaltsOnANodeThatMissedTheRotation(t *testing.T) {
 	rebooted.waitForNeighbor(t)
 	require.False(t, nodes[0].startPod(podSpec{}).waitForReadinessOrLog(t, "this one reaches none"))
 	rebooted.waitForNeighbor(t)
+}
+
+func formatReadyPod(nodeName, secretName string) string {
+	return fmt.Sprintf(`{"status": {"conditions": [{"type": "Ready", "status": "True"}]},
+		"spec": {"nodeName": %q, "containers": [{"args": ["--key-secret=%s"]}]}}`, nodeName, secretName)
 }

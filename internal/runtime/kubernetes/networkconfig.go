@@ -79,7 +79,7 @@ func (o *options) checkRuntimeSupport(runtime string) error {
 	}
 	isContainerd, hasLatestCNI := classifyRuntime(runtime)
 	switch {
-	case !hasNetworkConfigExtension(o.networkConfigFile):
+	case !slices.Contains([]string{".conflist", ".conf", ".json"}, filepath.Ext(o.networkConfigFile)):
 		return fmt.Errorf("cni.configFile %q must end with .conflist, .conf or .json", filepath.Base(o.networkConfigFile))
 	// A result before 0.3.0 names no interface.
 	case isContainerd && slices.Contains([]string{"", "0.1.0", "0.2.0"}, fields.CNIVersion),

@@ -2,12 +2,8 @@ package kubernetes
 
 import (
 	"context"
-	"slices"
 	"strings"
 )
-
-// revisionLabel holds the hash of a pod's template.
-const revisionLabel = "controller-revision-hash"
 
 // getArgument returns the value of a flag of the pod's agent, or "".
 func (p pod) getArgument(flagName string) string {
@@ -19,15 +15,6 @@ func (p pod) getArgument(flagName string) string {
 		}
 	}
 	return ""
-}
-
-func (p pod) listDaemonVariables() (variables []string) {
-	for _, container := range p.Spec.Containers {
-		for _, variable := range container.Env {
-			variables = append(variables, variable.Name+"="+variable.Value)
-		}
-	}
-	return slices.DeleteFunc(variables, func(variable string) bool { return !isDaemonVariable(variable) })
 }
 
 // isSecretOfMostNodes reports whether more than half of the other nodes have a ready pod with this pod's Secret.

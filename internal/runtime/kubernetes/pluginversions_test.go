@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -57,5 +58,26 @@ func TestOptionThatFailsOnlyTheAddOfAChainedPluginHaltsTheRollout(t *testing.T) 
 	if checkWithStandardPlugins(t, `"plugins": [{"type": "ringlet-veth"}, {"type": "tuning", "sysctl": {"net.absent": "1"}}]`) == nil {
 		violation = errors.New("a sysctl that does not exist is accepted")
 	}
-	knownbug.ExpectFailure(t, "N402", violation)
+	knownbug.ExpectFailure(t, "N402", violation, "a sysctl that does not exist is accepted")
+}
+
+func TestNetworkConfigMustSuitTheRuntime(t *testing.T) {
+	for _, test := range []struct {
+		runtime, version, name string
+		isValid                bool
+	}{
+		{"containerd://1.6.20~ds1", "1.0.0", "a.conflist", true}, {"containerd://2.0.0", "1.1.0", "a.conflist", true},
+		{"containerd://1.7.28", "1.1.0", "a.conflist", false}, {"containerd://2.0.0", "0.2.0", "a.conflist", false},
+		{"containerd://2.0.0", "1.0.0", "a.txt", false},
+		{"cri-o://1.24.0", "1.1.0", "a.conflist", false}, {"cri-o://1.29.4", "1.0.0", "a.conflist", true}, {"cri-o://1.32.0", "1.1.0", "a.conflist", true},
+	} {
+		values := options{networkConfigFile: test.name, networkConfig: `{"cniVersion": "` + test.version + `"}`}
+		require.Equal(t, test.isValid, values.checkRuntimeSupport(test.runtime) == nil, "%+v", test)
+	}
+}
+
+func TestOutdatedCRIOKeepsItsInstalledCNIVersion(t *testing.T) {
+	values := options{networkConfigFile: t.TempDir() + "/a.conflist", networkConfig: `{"cniVersion": "1.1.0"}`}
+	require.NoError(t, os.WriteFile(values.networkConfigFile, []byte(values.networkConfig), 0o600))
+	require.NoError(t, values.checkRuntimeSupport("cri-o://1.29.4"))
 }

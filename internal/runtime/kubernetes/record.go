@@ -31,9 +31,10 @@ func (a *agent) initializeRecord(ctx context.Context, candidate string) error {
 		candidate = ""
 	}
 	resource := "configmaps/" + a.options.recordName
-	recorded, err := a.server.initializeField(ctx, resource, clusterIDField, "")
+	record, err := a.server.getDataObject(ctx, resource)
+	recorded := strings.TrimSpace(record.Data[clusterIDField])
 	if err == nil && recorded == "" && candidate != "" {
-		if candidate, err = a.selectIDToRecord(ctx, candidate); err == nil {
+		if candidate, err = a.selectIDToRecord(ctx, candidate, record.Data[unconfirmedIDField]); err == nil {
 			a.backedUpID = "" // The backup may be gone too.
 			recorded, err = a.server.initializeField(ctx, resource, clusterIDField, candidate)
 		}
@@ -62,13 +63,8 @@ func (a *agent) waitForRecord(ctx context.Context) {
 	}
 	defer func() { a.settings.ClusterID = a.selectClusterID() }()
 	if !a.isMembershipConfirmed() {
-		a.logger.Warn("the node's state predates this installation or release, so the daemon waits until the ConfigMap exists and has a cluster's ID", "name", a.options.recordName)
-		a.retryUntilSuccess(ctx, func(ctx context.Context) error {
-			if a.confirmByPredecessor(ctx) {
-				return nil
-			}
-			return a.requireRecord(ctx)
-		})
+		a.logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists and has a cluster's ID", "name", a.options.recordName)
+		a.retryUntilSuccess(ctx, a.requireRecord)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordRestoreTimeout)
 	defer cancel()
@@ -116,7 +112,7 @@ func (a *agent) withdrawForeignNode() {
 		saved.ConflictingID = a.recordedID
 		a.logWarning(errors.Join(fmt.Errorf("this node belongs to cluster %s, but the ConfigMap %s records %s, so it serves no pod; correct the ConfigMap, "+
 			"or drain the node and run `ringlet-kubernetes offline ringlet reset` in this pod", a.joinedID, a.options.recordName, a.recordedID),
-			a.options.removeNetworkConfig(), a.options.setReadiness(false), a.options.saveSettings(saved)))
+			a.withdrawNode(), a.options.saveSettings(saved)))
 	}
 }
 

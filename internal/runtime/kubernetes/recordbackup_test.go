@@ -67,3 +67,34 @@ func TestMemberWritesTheBackupAfterARefusalOrADeletion(t *testing.T) {
 	require.NoError(t, os.Remove(recordFile))
 	fake.waitForBackup(t, expectedID)
 }
+
+func TestForeignNodeStaysUnreadyWhileNoPodIsReady(t *testing.T) {
+	t.Parallel()
+	node := newNodeOfEarlierInstallation(t)
+	earlierID := node.fake.getRecordAndKey()[0]
+	node.fake.setRecord("")
+	foreign := node.startPod(podSpec{})
+	require.False(t, foreign.waitForReadinessOrLog(t, "set the value clusterID"))
+	foreign.stop()
+
+	added := newTestNode(t, node.fake, 1, node.executableDirectory)
+	added.mountKey()
+	founder := added.startPod(podSpec{})
+	require.False(t, founder.waitForReadinessOrLog(t, "a node has the state of cluster "+earlierID))
+	founder.stop()
+	require.Empty(t, node.fake.getRecordAndKey()[0])
+
+	node.startPod(podSpec{configure: func(o *options) { o.clusterID = earlierID }}).waitUntilReady(t)
+	require.Equal(t, earlierID, node.fake.getRecordAndKey()[0])
+}
+
+func TestReinstallationWithTheSameSecretFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	node.mountKey()
+	expectedID := node.emptyRecordOfStoppedCluster(t)
+	node.fake.editObjects(func() { node.fake.installationCount++ })
+	node.startPod(podSpec{})
+	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, tickInterval)
+	require.Equal(t, expectedID, node.fake.getRecordAndKey()[0])
+}

@@ -183,7 +183,7 @@ func TestReleaseThatHangsOnlyOnTheNodeInterruptsNoStart(t *testing.T) {
 	if strings.Contains(readFile(previous.logPath), "has taken over") && strings.Contains(readFile(next.logPath), "does not answer") {
 		violation = errors.New("the node had no daemon for upgradeTimeout")
 	}
-	knownbug.ExpectFailure(t, "K27", violation)
+	knownbug.ExpectFailure(t, "K27", violation, "no daemon for upgradeTimeout")
 }
 
 func TestConfiguredServiceCIDRsExtendThePublishedOnes(t *testing.T) {

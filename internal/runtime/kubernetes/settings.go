@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 // settings are the daemon's settings that come from the API server. The node
@@ -45,7 +47,7 @@ func (o *options) loadSettings() (loaded settings) {
 
 func (o *options) saveSettings(values settings) error {
 	contents, _ := json.Marshal(values) // Strings always encode.
-	return updateFile(o.getSettingsPath(), contents, 0o600)
+	return nodefs.UpdateFile(o.getSettingsPath(), contents, 0o600)
 }
 
 // saveNodeSettings saves no cluster's ID before the daemon has joined it, because it may be a wrong value.

@@ -3,7 +3,7 @@ package kubernetes
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +38,14 @@ func (a *agent) readNode(ctx context.Context) (node, error) {
 
 func (a *agent) setLabel(self node) error {
 	if slices.ContainsFunc(self.Spec.Taints, func(taint struct{ Key string }) bool { return taint.Key == uninitializedTaint }) {
-		return errors.New("the cloud controller has not initialized the node, so its zone is unknown")
+		// The cloud controller may need the pod network, so the agent waits only for a value that it lacks.
+		const advice = "if that controller needs the pod network, give it hostNetwork, or"
+		if a.options.site == "" && self.Metadata.Labels[a.options.siteLabel] == "" {
+			return fmt.Errorf("the cloud controller has not initialized the node, so its zone is unknown; %s set the value site", advice)
+		}
+		if a.options.machineIDSource == "providerID" && self.Spec.ProviderID == "" {
+			return fmt.Errorf("the cloud controller has not initialized the node, so its providerID is unknown; %s change machineIDSource", advice)
+		}
 	}
 	a.labelSite = cmp.Or(self.Metadata.Labels[a.options.siteLabel], a.settings.Site, defaultSite)
 	return nil

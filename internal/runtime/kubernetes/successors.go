@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -20,9 +19,6 @@ func (s *successors) addPod(isReady bool) { s.hasPod, s.hasReadyPod = true, s.ha
 // findSuccessors returns errNotPermitted after an uninstallation, or from an API server that is starting.
 func (a *agent) findSuccessors(ctx context.Context, server *apiServer) (found successors, _ error) {
 	pods, err := server.listPods(ctx, a.options.nodeName)
-	if errors.Is(err, errNotPermitted) {
-		return a.findSuccessorEndpoints(ctx, server)
-	}
 	var self pod
 	for _, other := range pods {
 		if other.Metadata.Name == a.options.podName {
@@ -41,21 +37,6 @@ func (a *agent) findSuccessors(ctx context.Context, server *apiServer) (found su
 		return other.Metadata.DeletionTimestamp == "" && other.requiresNode(a.options.nodeName) && !maps.Equal(other.getRequests(), self.getRequests())
 	})
 	return found, err
-}
-
-// findSuccessorEndpoints works after a rollback to a chart whose role cannot list pods.
-func (a *agent) findSuccessorEndpoints(ctx context.Context, server *apiServer) (found successors, _ error) {
-	for token := ""; ; {
-		endpoints, nextToken, err := server.listEndpoints(ctx, token)
-		for _, other := range endpoints {
-			if other.NodeName == a.options.nodeName && other.TargetRef.Name != a.options.podName && !other.Conditions.Terminating {
-				found.addPod(other.Conditions.Ready)
-			}
-		}
-		if token = nextToken; err != nil || token == "" {
-			return found, err
-		}
-	}
 }
 
 func (p pod) requiresNode(nodeName string) bool {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"path"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,22 +21,14 @@ func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 			"affinity": {"nodeAffinity": {"requiredDuringSchedulingIgnoredDuringExecution":
 			{"nodeSelectorTerms": [{"matchFields": [{"key": "metadata.name", "operator": "In", "values": [%q]}]}]}}}}}`, cpu, nodeName)
 	}
-	formatEndpoints := func(nodeName, conditions string) string {
-		return fmt.Sprintf(`{"endpoints": [{"nodeName": "n1", "targetRef": {"name": "previous"}},
-			{"nodeName": %q, "targetRef": {"name": "next"}, "conditions": {%s}}]}`, nodeName, conditions)
-	}
 	for name, test := range map[string]struct {
-		// A list of pods is forbidden without a pendingPod, and one of EndpointSlices without an endpointSlice.
-		pendingPod, endpointSlice string
-		keepsServing              bool
+		// A list of pods is forbidden without a pendingPod.
+		pendingPod   string
+		keepsServing bool
 	}{
 		"unschedulable successor":             {pendingPod: formatPendingPod("n1", "500"), keepsServing: true},
 		"successor needs this pod's requests": {pendingPod: formatPendingPod("n1", "500m")},
 		"unschedulable pod of another node":   {pendingPod: formatPendingPod("n2", "500")},
-		"older chart, unready successor":      {endpointSlice: formatEndpoints("n1", ""), keepsServing: true},
-		"older chart, ready successor":        {endpointSlice: formatEndpoints("n1", `"ready": true`)},
-		"older chart, deleted successor":      {endpointSlice: formatEndpoints("n1", `"terminating": true`)},
-		"older chart, no successor":           {endpointSlice: formatEndpoints("n2", "")},
 		"uninstallation":                      {},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,9 +38,7 @@ func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 			checkCount := 0
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				items := test.pendingPod
-				if path.Base(request.URL.Path) == "endpointslices" {
-					items = test.endpointSlice
-				} else if request.FormValue("fieldSelector") == "spec.nodeName=n1" {
+				if request.FormValue("fieldSelector") == "spec.nodeName=n1" {
 					if checkCount++; checkCount > absentSuccessorCheckCount {
 						cancel()
 					}

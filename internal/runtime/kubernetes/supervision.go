@@ -141,13 +141,14 @@ func (a *agent) checkDaemon(ctx context.Context, state *supervision) error {
 	isReady := err == nil && isMember && isServing(status)
 	if isReady {
 		if err = a.options.checkRuntimeSupport(a.settings.Runtime); err == nil {
-			err = a.options.writeNetworkConfig()
+			err = a.options.getNetworkConfig().Install()
 		}
 		if err == nil {
-			saveErr = errors.Join(saveErr, a.options.recordNetworkConfig())
+			saveErr = errors.Join(saveErr, a.options.getNetworkConfig().RecordInstallation())
 		}
 		state.checkTime = time.Now().Add(checkInterval)
 	}
+	err = errors.Join(err, a.disableOverridingConfigs())
 	if isReady = isReady && err == nil && !time.Now().Before(a.readyTime); isReady {
 		a.hasBeenReady, saveErr = true, errors.Join(saveErr, a.saveRevision(status))
 		a.providesFallback.Store(false)

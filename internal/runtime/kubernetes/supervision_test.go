@@ -114,3 +114,47 @@ func TestResetNodeJoinsTheSiteOfItsCurrentLabel(t *testing.T) {
 	node.runOffline(running, "reset")
 	running.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "b", status.Site) })
 }
+
+func TestAnotherAllocatorNeverServesTheNode(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	earlier, later, multus := node.directory+"/10-containerd-net.conflist", node.directory+"/87-podman.conflist", node.directory+"/00-multus.conf"
+	writeConfig := func(path string) {
+		require.NoError(t, os.WriteFile(path, []byte(`{"plugins": [{"type": "bridge", "ipam": {"type": "host-local"}}]}`), 0o600))
+	}
+	waitForFile := func(path string, isExpected bool) {
+		require.Eventually(t, func() bool { _, err := os.Stat(path); return (err == nil) == isExpected }, time.Minute, tickInterval, path)
+	}
+	writeConfig(earlier)
+	writeConfig(later)
+	node.fake.retryAfter = "0"
+	running := node.startPod(podSpec{})
+	running.waitForLog(t, "10-containerd-net.conflist")
+	require.NoFileExists(t, earlier)
+	require.NoFileExists(t, later)
+	node.fake.editObjects(func() { node.fake.retryAfter = "" })
+	running.waitUntilReady(t)
+	require.FileExists(t, later)
+	writeConfig(earlier)
+	waitForFile(earlier, false)
+
+	require.NoError(t, os.WriteFile(multus, []byte(`{"type": "multus", "delegates": [{"type": "bridge"}]}`), 0o600))
+	waitForFile(running.options.readyFile, false)
+	running.waitForLog(t, "00-multus.conf")
+	require.NoError(t, os.WriteFile(multus, []byte(`{"type": "multus", "delegates": [{"type": "ringlet-veth"}]}`), 0o600))
+	running.waitUntilReady(t)
+	require.NoError(t, os.Remove(multus))
+
+	node.fake.setRecord(otherClusterID)
+	waitForFile(later, false)
+}
+
+func TestMigrationKeepsThePreviousAllocatorsConfigUntilTheImportHasFinished(t *testing.T) {
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	previous := node.directory + "/05-previous.conflist"
+	require.NoError(t, os.WriteFile(previous, []byte(`{"plugins": [{"type": "ptp", "ipam": {"type": "host-local"}}]}`), 0o600))
+	running := node.startPod(podSpec{configure: func(o *options) { o.needsImport = true }})
+	running.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "importing", status.State) })
+	require.FileExists(t, previous)
+}

@@ -11,7 +11,6 @@ import (
 
 const (
 	// upgradeTimeout is how soon a daemon must work as well as the one that it replaces.
-	// A pod of commit cc51cfe loses its readiness 10 s after it has released the lock.
 	upgradeTimeout = 6 * time.Second
 	// successorTimeout leaves a successor the time to return the lock by itself.
 	successorTimeout = upgradeTimeout + 2*checkInterval
@@ -26,7 +25,7 @@ const (
 // acquireLock returns once this pod has the lock, or ctx has ended. It stops another
 // pod's daemon, or proceeds to replace a network configuration, only after a dry run.
 func (a *agent) acquireLock(ctx context.Context) {
-	if !a.options.hasOtherNetworkConfig() && a.lock.tryAcquire() {
+	if !a.options.getNetworkConfig().ReplacesOtherFile() && a.lock.tryAcquire() {
 		return
 	}
 	a.replaceDaemon(ctx)
@@ -50,7 +49,7 @@ func (a *agent) replaceDaemon(ctx context.Context) {
 }
 
 // yieldToSuccessor returns once this pod has the lock again, or ctx has ended. It requests the
-// lock if no daemon answers, since an agent of commit cc51cfe keeps it although its daemon fails.
+// lock if no daemon answers, since a hung successor does not release it.
 //
 // A ready pod stays ready. Otherwise the DaemonSet controller would delete it and continue the rollout.
 // A pod that was never ready may have yielded to its predecessor, which ends only after this pod is ready, so it retries.
@@ -96,7 +95,6 @@ func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime tim
 		return
 	}
 	a.lock.releaseLock()
-	a.saveRevisionOfEarlierRelease(ctx)
 	if !a.hasBeenReady && a.loadFallbackVariables() != nil {
 		delay := a.recordFailedUpgrade(cause)
 		sleepFor(ctx, restartDelay)

@@ -198,7 +198,7 @@ func TestThePreviousPodReturnsIfTheNewDaemonFailsAfterItWasReady(t *testing.T) {
 	node.waitForAllocation()
 }
 
-// The successor acts like an agent of commit cc51cfe whose daemon cannot start.
+// The successor acts like an agent that hangs while it holds the lock.
 func TestThePreviousPodTakesTheLockBackIfNoDaemonAnswers(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))

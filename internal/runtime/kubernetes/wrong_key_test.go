@@ -114,7 +114,7 @@ func TestDeletedPodFollowsAKeyRotationAfterAChangeOfKeySecret(t *testing.T) {
 	if !hasLogged(fingerprint) {
 		violation = fmt.Errorf("the daemon lacks the key %s", fingerprint)
 	}
-	knownbug.ExpectFailure(t, "N377", violation)
+	knownbug.ExpectFailure(t, "N377", violation, "the daemon lacks the key")
 }
 
 // addKeyBesideDeletedPod adds a key to the Secret, but not to the mount of a deleted pod that keeps serving.

@@ -4,7 +4,9 @@ can run the previous daemon. So an upgrade first tries a new image or larger res
 */ -}}
 {{- $image := include "ringlet.image" . }}
 {{- $nodeName := "" }}
-{{- $resources := dict }}
+{{- $needsMore := false }}
+{{- /* A ResourceQuota or LimitRange that admits the DaemonSet's pods also admits a pod with their resources. */}}
+{{- $resources := deepCopy (.Values.resources | default dict) }}
 {{- if .Release.IsUpgrade }}
   {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
   {{- $container := first (dig "spec" "template" "spec" "containers" (list dict) $installed) }}
@@ -12,10 +14,10 @@ can run the previous daemon. So an upgrade first tries a new image or larger res
   {{- range $name, $quantity := merge dict ((.Values.resources).requests | default dict) ((.Values.resources).limits | default dict) }}
     {{- $installedQuantity := dig "resources" "requests" $name (dig "resources" "limits" $name 0 $container) $container }}
     {{- if gt (include "ringlet.parseQuantity" $quantity | float64) (include "ringlet.parseQuantity" $installedQuantity | float64) }}
-      {{- $resources = $.Values.resources }}
+      {{- $needsMore = true }}
     {{- end }}
   {{- end }}
-  {{- if and $installed (or $resources (ne $image $container.image)) }}
+  {{- if and $installed (or $needsMore (ne $image $container.image)) }}
     {{- $readyNodes := list }}
     {{- $unreadyNodes := dict }}
     {{- range (lookup "discovery.k8s.io/v1" "EndpointSlice" .Release.Namespace "").items }}
@@ -28,6 +30,13 @@ can run the previous daemon. So an upgrade first tries a new image or larger res
     {{- /* The node of a halted rollout may have no room for a third pod. */}}
     {{- range $readyNodes }}
       {{- if not (and $nodeName (hasKey $unreadyNodes .)) }}{{ $nodeName = . }}{{ end }}
+    {{- end }}
+    {{- if and (hasKey $unreadyNodes $nodeName) (not $needsMore) }}
+      {{- $requests := dict }}
+      {{- range $name, $_ := merge dict ($resources.requests | default dict) ($resources.limits | default dict) }}
+        {{- $_ := set $requests $name 0 }}
+      {{- end }}
+      {{- $_ := set $resources "requests" $requests }}
     {{- end }}
   {{- end }}
 {{- end }}

@@ -23,7 +23,6 @@ metadata: {name: ringlet-{{ .Release.Namespace }}, namespace: {{ .Release.Namesp
 rules:
   - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list]}
   - {apiGroups: [""], resources: [pods], verbs: [list]}
-  - {apiGroups: [apps], resources: [controllerrevisions], verbs: [list]}
   - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet], verbs: [get]}
   - {apiGroups: [""], resources: [secrets], resourceNames: [{{ quote .Values.keySecret.name }}], verbs: [get{{ if .Values.keySecret.create }}, patch{{ end }}]}
   {{- with without $formerSecrets (toString .Values.keySecret.name) | compact | uniq | sortAlpha }}

@@ -1,0 +1,20 @@
+# N428: containerd's default network configuration gave duplicates while Ringlet reported ready
+
+**Found by.** A model that replayed other projects' bug reports on 4c224661.
+
+**Symptom.** With `10-containerd-net.conflist` on two nodes, a pod of each got `10.88.0.2`. The runtime uses only the first file by name, and ours is `10-ringlet.conflist`.
+
+| Option | Why not |
+|---|---|
+| Name the file `00-ringlet.conflist` | Any earlier name still wins. Multus has the old path in its own file. While ours is absent, as before the founding or after `leave`, even a later file serves. |
+| Disable every other file, as Cilium does | It breaks Multus, Podman's networks on the node, and a migrated file that calls `ringlet-ipam`. |
+| Stay unready and name the file | The node is ready through that file, so pods still get duplicates. |
+| **Disable each file that the runtime would use instead of one of Ringlet's** | Chosen |
+
+**Fix.** The agent applies that rule at its start, at each check and when it withdraws a node. It renames a file to `NAME.ringlet-disabled`, and restores it once a file of Ringlet precedes it. A meta-plugin's file stays. If that embeds another allocator, the pod turns unready and names it. With `import`, nothing is renamed before the import has finished, because the operator edits that file. For hosts without the chart, the manual now installs the file as `00-pods.conflist`.
+
+**Test.** `TestAnotherAllocatorNeverServesTheNode`, `TestOnlyFilesThatOverrideRingletAreDisabled`, and a step of `TestChartWithItsDefaultValuesSurvivesFaults`.
+
+**Cost.** One directory listing every 2 s. A cluster whose default network is another plugin's must set `cni.configFile: ""`.
+
+**Remains.** A pod that the kubelet starts before Ringlet's first pod on that node keeps the other allocator's address. The log says so.
