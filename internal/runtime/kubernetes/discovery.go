@@ -108,6 +108,7 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (di
 	if found.ClusterID = a.selectClusterID(); found.ClusterID == "" {
 		return found, err
 	}
+	a.logWarning(err)
 	return found, nil
 }
 

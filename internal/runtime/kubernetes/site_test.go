@@ -103,7 +103,7 @@ func TestNodeJoinsTheSiteOfALabelThatItCannotRead(t *testing.T) {
 	if site := node.readFirstSite(waiting); site != "b" {
 		violation = fmt.Errorf("the node has joined site %q, but its label is b", site)
 	}
-	knownbug.ExpectFailure(t, "N332", violation)
+	knownbug.ExpectFailure(t, "N332", violation, `has joined site "a"`)
 }
 
 func TestNodeThatWaitsForAQuorumFollowsItsLabel(t *testing.T) {
@@ -125,7 +125,7 @@ func TestNodeThatWaitsForAQuorumFollowsItsLabel(t *testing.T) {
 	if site := node.readFirstSite(node.startPod(podSpec{})); site != "b" {
 		violation = fmt.Errorf("the node waits to join site %q, but its label is b", site)
 	}
-	knownbug.ExpectFailure(t, "N358", violation)
+	knownbug.ExpectFailure(t, "N358", violation, `waits to join site "a"`)
 }
 
 // A corrupt state stands for one from another machine, since the daemon sets both aside.

@@ -130,6 +130,7 @@ spec:
             - {name: machine-id, mountPath: /etc/machine-id, readOnly: true}
             # The plugin follows a link into this directory, so its path must be the host's.
             - {name: data, mountPath: /var/lib/ringlet}
+            - {name: location, mountPath: /var/lib/ringlet-location}
             - {name: data-parent, mountPath: /host/data-parent, mountPropagation: HostToContainer}
             - {name: runtime, mountPath: /run/ringlet}
             - {name: netns, mountPath: /run/netns, mountPropagation: HostToContainer}
@@ -145,7 +146,7 @@ spec:
         - {name: key, secret: {secretName: {{ quote .Values.keySecret.name }}, defaultMode: 256}}
         - {name: record, configMap: {name: ringlet-cluster, optional: true}}
         - {name: machine-id, hostPath: {path: /etc/machine-id, type: File}}
-        {{- range $name, $path := dict "data" "/var/lib/ringlet" "data-parent" "/var/lib" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
+        {{- range $name, $path := dict "data" "/var/lib/ringlet" "location" "/var/lib/ringlet-location" "data-parent" "/var/lib" "runtime" "/run/ringlet" "netns" "/run/netns" "cni-state" "/var/lib/cni" "plugins" .Values.cni.pluginDirectory "networks" .Values.cni.configDirectory "commands" .Values.commandDirectory }}
         {{- if $path }}
         - {name: {{ $name }}, hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}}
         {{- end }}
