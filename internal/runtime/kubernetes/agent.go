@@ -7,184 +7,147 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/nodefs"
+	"ringlet/internal/runtime/kubernetes/rollout"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
-// tickInterval is how soon the agent notices a request for its lock.
-const tickInterval = 250 * time.Millisecond
-
-var errLeft = errors.New("the host has left the cluster, so the daemon stays stopped; to join as a new host, run `ringlet-kubernetes offline ringlet reset` in this pod")
-
-// agent supervises the node's daemon. Its methods run on one goroutine at a time.
-type agent struct {
+// environment is what the parts of an agent share.
+type environment struct {
 	options     *options
+	server      *kubeapi.Client
+	backoff     kubeapi.Backoff
 	logger      *slog.Logger
-	server      *apiServer
-	client      *client.Client
-	lock        *daemonLock
-	keys        *memoryFile
-	settings    settings
-	directories *nodeDirectories
-	// savedSettings is what this agent has last read from or written to the node's copy.
-	savedSettings        settings
-	wereSettingsReplaced bool
-	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
-	recordedID, joinedID string
-	// labelSite is the site of the node's label, or "" while that is unknown.
-	labelSite      string
-	labelRetryTime time.Time
-	// nodeReplies is nil unless the reply to requestLabel is outstanding.
-	nodeReplies chan nodeReply
-	// daemonLabelSite is the labelSite with which the last daemon started.
-	daemonLabelSite string
-	// backedUpID is the argument of the last successful backUpRecord.
-	backedUpID string
-	// confirmedInstallationID is the last installationID under which the node served joinedID as the recorded cluster, or "".
-	installationID, confirmedInstallationID string
-	// fallback is nil unless this pod runs the daemon of a previous one.
-	fallback *process
-	// stopFallbackSocket ends the fallback's serveServiceCIDRs.
-	stopFallbackSocket func()
-	// isRunningDaemon is true during runDaemon, and while the fallback runs. waitForSuccessor reads it concurrently.
-	isRunningDaemon atomic.Bool
-	// providesFallback is true from the first fallback until this pod is ready or the host has left, so also between two fallbacks.
-	providesFallback atomic.Bool
-	// isTerminating means that the pod is deleted. delayTermination sets it concurrently.
-	isTerminating atomic.Bool
-	// secretKeys replaces the mounted key file once followSecret has set it, concurrently.
-	secretKeys atomic.Pointer[[]byte]
-	// readyTime is when a daemon that has replaced another has worked for long enough.
-	readyTime    time.Time
-	hasBeenReady bool
-	// hasMatchingKeys means that checkKeys has compared this pod's keys with its predecessor's.
-	hasMatchingKeys bool
-	// previousStatus is the last status of the daemon that this pod has stopped. It
-	// becomes zero once this pod's daemon works as well as that one did.
-	previousStatus api.Status
-	// upgradeRetryDelay followed the last failed attempt to replace another pod.
-	upgradeRetryDelay time.Duration
-
-	discoveryTime, serviceCheckTime time.Time
-	discoveryInterval               time.Duration
-	// hasSeenNoCluster means that the daemon's cluster, if any, dates from a founding by agents, and is not known to be recorded.
-	hasSeenNoCluster bool
-	// needsReset means that `ringlet reset` is to run before the next start.
-	needsReset  bool
 	lastWarning string
+}
+
+// logWarning logs err unless it is nil or repeats the previous warning.
+func (e *environment) logWarning(err error) {
+	if err != nil && err.Error() != e.lastWarning {
+		e.lastWarning = err.Error()
+		e.logger.Warn(e.lastWarning)
+	}
+}
+
+// retryUntilSuccess repeats a step that needs the API server. It returns false if ctx ends first.
+func (e *environment) retryUntilSuccess(ctx context.Context, step func(context.Context) error) bool {
+	for err := step(ctx); err != nil; err = step(ctx) {
+		e.logWarning(err)
+		if !supervisor.SleepFor(ctx, e.backoff.DrawDelay()) {
+			return false
+		}
+	}
+	return true
+}
+
+// agent manages one node, as the state machine of states.go. Only delayTermination runs beside that.
+type agent struct {
+	*environment
+	client *client.Client
+	lock   *supervisor.Lock
+	mounts *nodefs.Mounts
+	pod    *rollout.Pod
+	record *clusterRecord
+	label  *siteLabel
+	keys   *keyStore
+	// settings are those of the next daemon. savedSettings were last read from or written to the node's copy.
+	settings, savedSettings settings
+	// daemon is this pod's own in stateRunning, and its fallback in a state that permits one. Otherwise it is nil.
+	daemon atomic.Pointer[daemon]
+	// isDeleted means that the pod is terminating.
+	isDeleted atomic.Bool
+	// refreshTime is when refreshMember next asks the API server.
+	refreshTime time.Time
+}
+
+func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*agent, error) {
+	shared := &environment{options: values, server: server, backoff: kubeapi.Backoff{Client: server}, logger: logger}
+	keyFile, err := supervisor.CreateMemoryFile()
+	return &agent{
+		environment: shared, client: client.New(values.runtimeDirectory),
+		record: &clusterRecord{environment: shared}, label: &siteLabel{environment: shared},
+		keys: &keyStore{environment: shared, file: keyFile},
+		pod: &rollout.Pod{
+			Name: values.podName, NodeName: values.nodeName, Revision: values.revision, SecretName: values.keySecretName,
+			DataDirectory: values.dataDirectory, RuntimeDirectory: values.runtimeDirectory,
+			MinReadyDuration: values.minReadyDuration, Server: server, Logger: logger,
+		},
+	}, err
 }
 
 // manageNode returns nil once ctx has ended and the daemon has stopped.
 func (a *agent) manageNode(ctx context.Context) (err error) {
 	ctx, cancel := a.delayTermination(ctx)
 	defer cancel()
-	a.directories, err = a.options.openNodeDirectories()
+	a.mounts, err = nodefs.OpenMounts(nodefs.Layout{
+		NodePaths:     a.options.nodePaths,
+		DataDirectory: a.options.dataDirectory, DataParentDirectory: a.options.dataParentDirectory,
+	})
 	a.logWarning(err)
-	defer a.directories.Close()
-	if a.lock, err = openDaemonLock(a.options.runtimeDirectory); err != nil {
+	defer a.mounts.Close()
+	if a.lock, err = supervisor.OpenLock(a.options.runtimeDirectory); err != nil {
 		return err
 	}
-	defer func() { a.lock.Close() }()
-	if a.keys, err = createMemoryFile(); err != nil {
-		return err
-	}
-	defer a.keys.Close()
-	if a.lock.tryAcquire() {
+	defer func() {
+		a.stopFallback()
+		a.lock.Close()
+	}()
+	if a.lock.TryAcquire() {
 		// The node must not start pods with another allocator while this pod waits for the API server.
 		a.logWarning(a.disableOverridingConfigs())
-		a.lock.releaseLock()
+		a.lock.Release()
 	}
-	// A previous pod serves until this one can start the daemon.
-	if !a.retryUntilSuccess(ctx, a.prepareSettings) || !a.retryUntilSuccess(ctx, a.prepareKeys) {
-		return nil
-	}
-	a.prepareDaemon(ctx)
-	for ctx.Err() == nil {
-		switch {
-		case a.needsRenewedMounts():
-			// After an error the kubelet restarts the container, with new mounts.
-			if err := a.renewMounts(ctx); err != nil {
-				return err
-			}
-		case a.hasReplacedSettings():
-			a.logger.Warn("the data directory now has other settings, as after a late mount; reading them")
-			a.lock.releaseLock()
-			a.logWarning(a.options.setReadiness(false))
-			if a.retryUntilSuccess(ctx, a.prepareSettings) {
-				a.prepareDaemon(ctx)
-			}
-		case a.lock.isRequested():
-			a.yieldToSuccessor(ctx)
-		case api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory):
-			a.withdrawDepartedNode()
-			sleepFor(ctx, tickInterval)
-		default:
-			if err := a.checkDataDisk(); err != nil {
-				a.logWarning(errors.Join(err, a.options.setReadiness(false)))
-				sleepFor(ctx, tickInterval)
-				continue
-			}
-			startTime := time.Now()
-			if err := a.runDaemon(ctx); err != nil && !errors.Is(err, errRestart) {
-				a.handleDaemonFailure(ctx, err, time.Since(startTime))
-			}
+	return a.runStates(ctx)
+}
+
+// delayTermination returns a context that ends after ctx, once no unready successor depends on this pod.
+func (a *agent) delayTermination(ctx context.Context) (context.Context, context.CancelFunc) {
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer cancel()
+		a.isDeleted.Store(true)
+		if (nodefs.HasMarker(a.options.readyFile) || a.pod.ProvidesFallback.Load()) && a.pod.Name != "" {
+			go a.keys.followSecret(lifetime)
+			a.pod.WaitForSuccessor(lifetime, func() bool { return a.daemon.Load() != nil })
 		}
-	}
-	return nil
+	})
+	return lifetime, cancel
 }
 
-// withdrawDepartedNode makes the node and the pod unready after `leave`.
-func (a *agent) withdrawDepartedNode() {
-	a.providesFallback.Store(false)
-	a.logWarning(errors.Join(errLeft, a.withdrawNode()))
-}
-
-// prepareDaemon follows prepareSettings, and ends like acquireLock.
-func (a *agent) prepareDaemon(ctx context.Context) {
-	a.waitForRecord(ctx)
-	a.acquireLock(ctx)
-}
-
-// needsRenewedMounts stays true until renewMounts.
-func (a *agent) needsRenewedMounts() bool {
-	return a.directories.hasStaleMount() || a.lock.isUnlinked()
-}
-
-// hasOutdatedNode reports whether manageNode must renew the mounts or the settings before any daemon runs.
-func (a *agent) hasOutdatedNode() bool { return a.needsRenewedMounts() || a.hasReplacedSettings() }
-
-// renewMounts returns once this pod has the lock in the node's current runtime directory, or ctx has ended.
-func (a *agent) renewMounts(ctx context.Context) (err error) {
+// renewMounts is stateRemounting. After an error the kubelet restarts the container, with new mounts.
+func (a *agent) renewMounts(context.Context) (_ state, err error) {
 	a.logger.Warn("a directory of the node was deleted, emptied or replaced; mounting it again")
 	a.lock.Close()
-	if err = a.directories.replaceStaleMounts(); err != nil {
-		return err
+	if err = a.mounts.ReplaceStaleMounts(); err != nil {
+		return "", err
 	}
-	if a.lock, err = openDaemonLock(a.options.runtimeDirectory); err != nil {
-		return err
+	if a.lock, err = supervisor.OpenLock(a.options.runtimeDirectory); err != nil || !a.pod.HasBeenReady {
+		return stateAcquiringLock, err
 	}
-	if !a.hasBeenReady {
-		a.acquireLock(ctx)
-	} else if !a.lock.tryAcquire() {
-		a.yieldToSuccessor(ctx)
+	if a.lock.TryAcquire() {
+		return stateHolding, nil
 	}
-	return nil
+	return stateYielded, nil
 }
 
-// logWarning logs err unless it is nil or repeats the previous warning.
-func (a *agent) logWarning(err error) {
-	if err != nil && err.Error() != a.lastWarning {
-		a.lastWarning = err.Error()
-		a.logger.Warn(a.lastWarning)
-	}
+// waitForDisk is stateAwaitingDisk.
+func (a *agent) waitForDisk(ctx context.Context) (state, error) {
+	a.logWarning(errors.Join(a.mounts.CheckDataDisk(a.options.getDataDiskPath()), a.setReadiness(false)))
+	supervisor.SleepFor(ctx, supervisor.TickInterval)
+	return stateHolding, nil
 }
 
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
+// stayDeparted is stateDeparted.
+func (a *agent) stayDeparted(ctx context.Context) (state, error) {
+	a.withdrawDepartedNode()
+	supervisor.SleepFor(ctx, supervisor.TickInterval)
+	return stateHolding, nil
+}
+
+// resetHost is stateResetting.
+func (a *agent) resetHost(ctx context.Context) (state, error) {
+	a.logWarning(supervisor.RunToCompletion(a.newRingletCommand(ctx, "reset")))
+	return stateHolding, nil
 }

@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -24,12 +23,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 const recordName = "ringlet-cluster"
@@ -126,7 +126,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case name == backupName && request.Method == http.MethodPatch && f.forbidsBackup:
 		writer.WriteHeader(http.StatusForbidden)
 	case name == backupName && request.Method == http.MethodPatch:
-		var applied dataObject
+		var applied kubeapi.DataObject
 		_ = json.NewDecoder(request.Body).Decode(&applied)
 		if f.data[name] == nil {
 			writer.WriteHeader(http.StatusCreated)
@@ -138,7 +138,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	case f.data[name] == nil:
 		writer.WriteHeader(http.StatusNotFound)
 	default:
-		var current dataObject
+		var current kubeapi.DataObject
 		if request.Method == http.MethodPatch {
 			_ = json.NewDecoder(request.Body).Decode(&current)
 			if version := current.Metadata.ResourceVersion; version != "" && version != strconv.Itoa(f.version) {
@@ -154,18 +154,32 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	}
 }
 
-// newAgent returns the agent of node 1.
-func newAgent(t *testing.T, fake *fakeAPIServer) *agent {
+// newOptions returns the options of node 1, and its client of fake.
+func newOptions(t *testing.T, fake *fakeAPIServer) (*options, *kubeapi.Client) {
 	server := httptest.NewServer(fake)
 	t.Cleanup(server.Close)
 	directory := t.TempDir()
 	claims := fmt.Appendf(nil, `{"kubernetes.io": {"serviceaccount": {"uid": "uid-%d"}}}`, fake.installationCount)
 	require.NoError(t, os.WriteFile(directory+"/token", []byte("header."+base64.RawURLEncoding.EncodeToString(claims)+".signature"), 0o600))
 	values := &options{
-		nodeName: "n1", hostIP: fake.getNodeAddress(1), siteLabel: "zone", peerPort: "16790", metricsPort: "0", tokenDirectory: directory, dataDirectory: directory,
-		recordName: recordName, keySecretName: "ringlet-key", generatesKey: true, dryRunTimeout: livenessTimeout,
+		nodeName: "n1", hostIP: fake.getNodeAddress(1), siteLabel: "zone", peerPort: "16790", metricsPort: "0", dataDirectory: directory,
+		recordName: recordName, keySecretName: "ringlet-key", generatesKey: true, dryRunTimeout: supervisor.LivenessTimeout,
 	}
-	return &agent{options: values, logger: slog.New(slog.DiscardHandler), server: &apiServer{options: values, url: server.URL, client: server.Client()}}
+	return values, &kubeapi.Client{URL: server.URL, TokenDirectory: directory, HTTP: server.Client()}
+}
+
+func createAgent(t *testing.T, values *options, server *kubeapi.Client, handler slog.Handler) *agent {
+	local, err := newAgent(values, server, slog.New(handler))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = local.keys.file.Close() })
+	return local
+}
+
+// newIdleAgent returns an agent of node 1 that does not run.
+func newIdleAgent(t *testing.T, fake *fakeAPIServer) *agent {
+	values, server := newOptions(t, fake)
+	values.runtimeDirectory = t.TempDir()
+	return createAgent(t, values, server, slog.DiscardHandler)
 }
 
 func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
@@ -192,7 +206,7 @@ func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			fake := newFakeAPIServer(test.podStates...)
-			local := newAgent(t, fake)
+			local := newIdleAgent(t, fake)
 			if local.options.hostIP = fake.getNodeAddress(2); test.prepare != nil {
 				fake.podStates = []string{"Pending", "Running", "Running"}
 				test.prepare(fake, local)
@@ -219,28 +233,19 @@ func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 	}
 }
 
-func newAgentWithoutKey(t *testing.T, fake *fakeAPIServer) *agent {
-	local := newAgent(t, fake)
-	var err error
-	local.keys, err = createMemoryFile()
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = local.keys.Close() })
-	return local
-}
-
 func TestConcurrentAgentsGenerateOneKey(t *testing.T) {
 	t.Parallel()
 	fake := newFakeAPIServer()
 	var group sync.WaitGroup
 	agents := make([]*agent, 20)
 	for index := range agents {
-		local := newAgentWithoutKey(t, fake)
+		local := newIdleAgent(t, fake)
 		agents[index] = local
 		group.Go(func() { local.retryUntilSuccess(t.Context(), local.prepareKeys) })
 	}
 	group.Wait()
 	for _, local := range agents {
-		keys, err := clusterkey.ReadFile(local.keys.getPath())
+		keys, err := clusterkey.ReadFile(local.keys.file.GetPath())
 		require.NoError(t, err)
 		require.Equal(t, fake.data["ringlet-key"][keyField], base64.StdEncoding.EncodeToString(fmt.Appendf(nil, "%x\n", keys[0][:])))
 	}
@@ -253,7 +258,7 @@ func TestNoKeyIsGeneratedForAnExistingCluster(t *testing.T) {
 		func(a *agent) { a.options.generatesKey = false },
 	} {
 		fake := newFakeAPIServer()
-		local := newAgentWithoutKey(t, fake)
+		local := newIdleAgent(t, fake)
 		prepare(local)
 		require.ErrorContains(t, local.prepareKeys(t.Context()), `the Secret ringlet-key has no "cluster.key"`)
 		require.Empty(t, fake.data["ringlet-key"])
@@ -263,22 +268,22 @@ func TestNoKeyIsGeneratedForAnExistingCluster(t *testing.T) {
 func TestRetryAfterDelaysTheNextRequest(t *testing.T) {
 	fake := newFakeAPIServer()
 	fake.retryAfter = "200"
-	local := newAgent(t, fake)
+	local := newIdleAgent(t, fake)
 	require.ErrorContains(t, local.prepareSettings(t.Context()), "429")
-	require.Greater(t, local.drawDiscoveryDelay(), 100*time.Second)
+	require.Greater(t, local.backoff.DrawDelay(), 100*time.Second)
 }
 
 func TestConcurrentFoundersRecordOneCluster(t *testing.T) {
 	fake := newFakeAPIServer("Running")
 	var group sync.WaitGroup
-	agents := make([]*agent, 20)
+	agents, results := make([]*agent, 20), make([]error, 20)
 	for index := range agents {
-		local := newAgent(t, fake)
-		agents[index], local.hasSeenNoCluster = local, true
+		local := newIdleAgent(t, fake)
+		agents[index], local.record.isFounding = local, true
 		group.Go(func() {
 			// The second attempt follows a lost compare-and-swap.
 			for range 2 {
-				if local.findCluster(t.Context(), api.Status{ClusterID: strconv.Itoa(index)}) != nil {
+				if results[index] = local.findCluster(t.Context(), api.Status{ClusterID: strconv.Itoa(index)}); results[index] != nil {
 					return
 				}
 			}
@@ -287,7 +292,7 @@ func TestConcurrentFoundersRecordOneCluster(t *testing.T) {
 	group.Wait()
 	for index, local := range agents {
 		require.Equal(t, fake.data[recordName][clusterIDField], local.settings.ClusterID)
-		require.Equal(t, strconv.Itoa(index) != fake.data[recordName][clusterIDField], local.needsReset)
+		require.Equal(t, strconv.Itoa(index) != fake.data[recordName][clusterIDField], errors.Is(results[index], errReset))
 	}
 }
 
@@ -295,12 +300,11 @@ func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 	for _, allocationCount := range []int{0, 1} {
 		fake := newFakeAPIServer("Running")
 		fake.data[recordName][clusterIDField] = "recorded"
-		local := newAgent(t, fake)
-		local.hasSeenNoCluster = allocationCount > 0
-		require.ErrorIs(t, local.findCluster(t.Context(), api.Status{ClusterID: "other", AllocationCount: allocationCount}), errRestart)
-		require.False(t, local.needsReset)
+		local := newIdleAgent(t, fake)
+		local.record.isFounding = allocationCount > 0
+		require.Equal(t, errRestart, local.findCluster(t.Context(), api.Status{ClusterID: "other", AllocationCount: allocationCount}))
 		require.Equal(t, "recorded", local.settings.ClusterID, "the daemon must refuse its state")
-		require.Equal(t, "other", local.options.loadSettings().ClusterID)
+		require.Equal(t, "other", local.options.readSettings().ClusterID)
 		local.withdrawForeignNode()
 		require.Contains(t, local.lastWarning, "belongs to cluster other")
 	}
@@ -308,17 +312,17 @@ func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 
 func TestSettingsFollowTheNodeAndItsReadyPeers(t *testing.T) {
 	fake := newFakeAPIServer("Ready", "Running", "Ready")
-	local := newAgent(t, fake)
+	local := newIdleAgent(t, fake)
 	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, settings{Site: "a", Seeds: []string{fake.getNodeAddress(3).String() + ":16790"}, ServiceCIDRs: []string{"10.96.0.0/12"}}, local.settings)
 
-	require.NoError(t, local.options.saveSettings(local.settings))
+	require.NoError(t, local.options.writeSettings(local.settings))
 	fake.node = `{"metadata": {"labels": {"zone": "b"}}}`
 	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, "a", local.settings.Site, "a site is permanent")
 
 	fake.node = `{"spec": {"taints": [{"key": "` + uninitializedTaint + `"}]}}`
-	_, err := newAgent(t, fake).discoverSettings(t.Context(), "")
+	_, err := newIdleAgent(t, fake).discoverSettings(t.Context(), "")
 	require.ErrorContains(t, err, "zone is unknown")
 }
 
@@ -331,7 +335,7 @@ func TestUninitializedNodeWaitsOnlyForAValueThatItLacks(t *testing.T) {
 	} {
 		fake := newFakeAPIServer()
 		fake.node = fmt.Sprintf(`{"metadata": {"labels": {"zone": %q}}, "spec": {"taints": [{"key": %q}]}}`, test.label, uninitializedTaint)
-		local := newAgent(t, fake)
+		local := newIdleAgent(t, fake)
 		local.options.site, local.options.machineIDSource = test.site, test.machineIDSource
 		if err := local.prepareSettings(t.Context()); test.expectedError != "" {
 			require.ErrorContains(t, err, test.expectedError, name)
@@ -340,34 +344,4 @@ func TestUninitializedNodeWaitsOnlyForAValueThatItLacks(t *testing.T) {
 			require.Equal(t, "a", local.settings.Site, name)
 		}
 	}
-}
-
-func TestTheLockReturnsWhenItsNewHolderDies(t *testing.T) {
-	directory := t.TempDir()
-	openLock := func() *daemonLock {
-		lock, err := openDaemonLock(directory)
-		require.NoError(t, err)
-		t.Cleanup(lock.Close)
-		return lock
-	}
-	previous, next := openLock(), openLock()
-	require.NoError(t, previous.takeOver(t.Context(), time.Minute))
-	require.False(t, previous.isRequested())
-	require.ErrorContains(t, next.takeOver(t.Context(), time.Millisecond), "did not stop")
-
-	resumed := make(chan struct{})
-	go func() {
-		defer close(resumed)
-		assert.Eventually(t, previous.isRequested, time.Minute, time.Millisecond)
-		previous.yieldLock(context.Background(), time.Hour)
-	}()
-	require.NoError(t, next.takeOver(t.Context(), time.Minute))
-	select {
-	case <-resumed:
-		t.Fatal("two agents hold the lock")
-	case <-time.After(2 * tickInterval):
-	}
-	next.Close()
-	<-resumed
-	require.Error(t, openLock().takeOver(t.Context(), time.Millisecond))
 }

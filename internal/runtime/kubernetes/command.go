@@ -16,35 +16,36 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
-	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 // options are the agent's flags. The daemon's own settings are RINGLET_ variables, which it inherits.
 type options struct {
-	podName, revision                   string
-	namespace, nodeName                 string
-	hostIP                              netip.Addr
-	apiServer, recordName               string
-	keySecretName                       string
-	generatesKey                        bool
-	peerPort, metricsPort               string
-	site, siteLabel, machineIDSource    string
-	clusterID                           string
-	extraSeeds                          []string
-	needsImport, allowsRouted           bool
-	runtimeDirectory, dataDirectory     string
-	dataParentDirectory                 string
-	nodePaths                           map[string]string
-	keyFile, recordFile, readyFile      string
-	pluginDirectory, commandDirectory   string
-	networkConfigFile, networkConfig    string
-	executableDirectory, tokenDirectory string
-	dryRunTimeout, minReadyDuration     time.Duration
+	podName, revision                 string
+	namespace, nodeName               string
+	hostIP                            netip.Addr
+	apiServer, recordName             string
+	keySecretName                     string
+	generatesKey                      bool
+	peerPort, metricsPort             string
+	site, siteLabel, machineIDSource  string
+	clusterID                         string
+	extraSeeds                        []string
+	needsImport, allowsRouted         bool
+	runtimeDirectory, dataDirectory   string
+	dataParentDirectory               string
+	nodePaths                         map[string]string
+	keyFile, recordFile, readyFile    string
+	pluginDirectory, commandDirectory string
+	networkConfigFile, networkConfig  string
+	executableDirectory               string
+	dryRunTimeout, minReadyDuration   time.Duration
 }
 
 // NewCommand returns the root command of ringlet-kubernetes.
 func NewCommand() *cobra.Command {
-	values := options{tokenDirectory: "/var/run/secrets/kubernetes.io/serviceaccount", dryRunTimeout: livenessTimeout}
+	values := options{dryRunTimeout: supervisor.LivenessTimeout}
 	root := &cobra.Command{Use: "ringlet-kubernetes", Short: "Run Ringlet in the pod of its Helm chart", SilenceUsage: true, SilenceErrors: true}
 	root.PersistentFlags().StringVar(&values.runtimeDirectory, "runtime-dir", api.DefaultRuntimeDirectory, "the daemon's runtime `directory`")
 	// The fence hook takes no arguments, so these two also come from the pod's environment.
@@ -52,9 +53,13 @@ func NewCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&values.apiServer, "api-server", os.Getenv("API_SERVER_URL"), "`URL` of the API server (default: the kubernetes Service)")
 	run := &cobra.Command{
 		Use: "run", Short: "Configure, start and supervise the daemon", Args: cobra.NoArgs,
-		RunE: values.withAPIServer(func(ctx context.Context, server *apiServer) error {
+		RunE: values.withAPIServer(func(ctx context.Context, values *options, server *kubeapi.Client) error {
 			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("component", "agent")
-			return (&agent{options: &values, logger: logger, server: server, client: client.New(values.runtimeDirectory)}).manageNode(ctx)
+			started, err := newAgent(values, server, logger)
+			if err != nil {
+				return err
+			}
+			return started.manageNode(ctx)
 		}),
 	}
 	flags := run.Flags()
@@ -96,18 +101,18 @@ func NewCommand() *cobra.Command {
 }
 
 // withAPIServer returns the body of a command that completes o and then calls action.
-func (o *options) withAPIServer(action func(context.Context, *apiServer) error) func(*cobra.Command, []string) error {
+func (o *options) withAPIServer(action func(context.Context, *options, *kubeapi.Client) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, _ []string) error {
 		executable, err := os.Executable()
 		if err != nil {
 			return err
 		}
 		o.executableDirectory = filepath.Dir(executable)
-		server, err := newAPIServer(o)
+		server, err := kubeapi.NewClient(o.apiServer, o.namespace)
 		if err != nil {
 			return err
 		}
-		return action(command.Context(), server)
+		return action(command.Context(), o, server)
 	}
 }
 
@@ -116,12 +121,12 @@ func newOfflineCommand(values *options) *cobra.Command {
 		Use: "offline COMMAND...", Short: "Stop the daemon, run COMMAND, and start the daemon again",
 		Example: "  ringlet-kubernetes offline ringlet reset", Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			lock, err := openDaemonLock(values.runtimeDirectory)
+			lock, err := supervisor.OpenLock(values.runtimeDirectory)
 			if err != nil {
 				return err
 			}
 			defer lock.Close()
-			if err := lock.takeOver(command.Context(), time.Minute); err != nil {
+			if err := lock.TakeOver(command.Context(), time.Minute); err != nil {
 				return err
 			}
 			child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)

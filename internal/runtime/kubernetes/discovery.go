@@ -3,17 +3,19 @@ package kubernetes
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 const (
-	// Requests to the API server back off between these intervals.
-	minDiscoveryInterval = time.Second
-	maxDiscoveryInterval = 15 * time.Second
-	// startupDiscoveryTimeout applies if the node has saved settings to start with.
-	startupDiscoveryTimeout = time.Second
+	// shortRequestTimeout limits the requests that a daemon's start or a successor would otherwise wait for.
+	shortRequestTimeout = time.Second
+	// recordRestoreTimeout exceeds the time that a member needs to notice an emptied record.
+	recordRestoreTimeout = 2 * time.Minute
 )
 
 // discovery is what the API server says.
@@ -22,101 +24,126 @@ type discovery struct {
 	peers []peer
 }
 
-// retryUntilSuccess repeats a step that needs the API server. It returns false if ctx ends first.
-func (a *agent) retryUntilSuccess(ctx context.Context, step func(context.Context) error) bool {
-	for err := step(ctx); err != nil; err = step(ctx) {
-		if a.logWarning(err); !sleepFor(ctx, a.drawDiscoveryDelay()) {
-			return false
-		}
+// loadSettings is stateLoadingSettings. Meanwhile a previous pod may serve.
+func (a *agent) loadSettings(ctx context.Context) (state, error) {
+	if a.keys.keys != nil {
+		a.logger.Warn("the data directory now has other settings, as after a late mount; reading them")
+		a.lock.Release()
+		a.logWarning(a.setReadiness(false))
 	}
-	return true
+	if a.retryUntilSuccess(ctx, a.prepareSettings) && a.keys.keys == nil {
+		a.retryUntilSuccess(ctx, a.prepareKeys)
+	}
+	return stateAwaitingRecord, nil
 }
 
-func (a *agent) drawDiscoveryDelay() time.Duration {
-	a.discoveryInterval = min(max(minDiscoveryInterval, a.discoveryInterval*5/4), maxDiscoveryInterval)
-	return max(time.Until(a.server.retryTime), 0) + a.discoveryInterval/2 + rand.N(a.discoveryInterval)
+func (a *agent) prepareKeys(ctx context.Context) error {
+	return a.keys.prepareKeys(ctx, cmp.Or(a.settings.ClusterID, a.record.recordedID) != "" || len(a.options.extraSeeds) > 0)
 }
 
 // prepareSettings takes a.settings from the API server, or else from the node's copy. It
 // does not save them, since the daemon may yet refuse them.
 func (a *agent) prepareSettings(ctx context.Context) error {
-	a.settings = a.options.loadSettings()
-	a.savedSettings, a.wereSettingsReplaced = a.settings, false
-	a.installationID, a.confirmedInstallationID = a.options.readInstallationID(), a.settings.InstallationID
-	a.joinedID, a.hasSeenNoCluster, a.recordedID = a.settings.ClusterID, a.settings.IsFounding, cmp.Or(a.options.readMountedRecord(), a.settings.ConflictingID)
-	hasCopy, timeout := a.settings.Site != "", livenessTimeout
+	a.settings = a.options.readSettings()
+	a.savedSettings = a.settings
+	a.record.restoreFrom(a.settings)
+	hasCopy, timeout := a.settings.Site != "", supervisor.LivenessTimeout
 	if hasCopy {
-		timeout = startupDiscoveryTimeout
+		timeout = shortRequestTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	found, err := a.discoverSettings(ctx, "")
-	switch {
-	case err == nil:
-		a.setSettings(found.settings)
-	case hasCopy:
-		// A wrong value must fail during its own rollout, and not at a later restart.
-		a.settings.Site, a.settings.ClusterID = cmp.Or(a.options.site, a.settings.Site), a.selectClusterID()
-		a.setSettings(a.settings)
+	if err != nil && !hasCopy {
+		return err
+	} else if err != nil {
 		a.logWarning(err)
-		return nil
+		// A wrong value must fail during its own rollout, and not at a later restart.
+		found.settings = a.settings
+		found.Site, found.ClusterID = cmp.Or(a.options.site, found.Site), a.record.selectClusterID(found.ClusterID)
 	}
-	return err
+	a.setSettings(found.settings)
+	return nil
 }
 
 // setSettings precedes this pod's first daemon.
 func (a *agent) setSettings(values settings) {
-	if a.settings = values; a.hasSeenNoCluster {
-		// The state may be that of a cluster that has lost the race for the record. findCluster needs its daemon to tell.
+	a.settings = values
+	if a.record.isFounding {
+		// The state may be that of a cluster that has lost the race for the record. Only its daemon can tell.
 		a.settings.ClusterID = a.options.clusterID
 	}
 }
 
+// waitForRecord is stateAwaitingRecord. It delays the daemon while the record is empty, since the node's state may be an
+// earlier cluster's. For a confirmed member it has a timeout, because the ready pods may need this node to restore it.
+func (a *agent) waitForRecord(ctx context.Context) (state, error) {
+	if a.record.joinedID == "" || a.record.recordedID != "" || a.options.clusterID != "" {
+		return stateAcquiringLock, nil
+	}
+	if a.record.isConfirmed() {
+		ctx, cancel := context.WithTimeout(ctx, recordRestoreTimeout)
+		defer cancel()
+		if err := a.record.synchronizeID(ctx, ""); err == nil {
+			a.retryUntilSuccess(ctx, a.requireRecord)
+		}
+	} else {
+		a.logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists "+
+			"and has a cluster's ID", "name", a.options.recordName)
+		a.retryUntilSuccess(ctx, a.requireRecord)
+	}
+	a.settings.ClusterID = a.record.selectClusterID(a.settings.ClusterID)
+	return stateAcquiringLock, nil
+}
+
+// requireRecord returns an error while the record is empty. It fills the record if this node may.
+func (a *agent) requireRecord(ctx context.Context) error {
+	_, err := a.discoverSettings(ctx, "")
+	if a.record.recordedID != "" {
+		return nil
+	}
+	return errors.Join(err, fmt.Errorf("waiting for a ready pod to restore the ConfigMap %s; "+
+		"if none does, store the cluster's ID in its field %s", a.options.recordName, clusterIDField))
+}
+
 // discoverSettings asks the API server.
 // localClusterID is the running daemon's cluster, if any, which is recorded if no other is.
-func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (discovery, error) {
-	var found discovery
-	self, err := a.readNode(ctx)
+func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (found discovery, _ error) {
+	self, err := a.label.readNode(ctx, a.settings.Site)
 	if err != nil {
 		return found, err
 	}
 	// A site is permanent, so a label that changes later does not apply.
-	found.Site = cmp.Or(a.options.site, a.settings.Site, a.labelSite)
+	found.Site = cmp.Or(a.options.site, a.settings.Site, a.label.site)
 	info := self.Status.NodeInfo
 	found.Runtime = info.ContainerRuntimeVersion
-	found.MachineID = map[string]string{"machineID": info.MachineID, "systemUUID": info.SystemUUID, "providerID": self.Spec.ProviderID}[a.options.machineIDSource]
-
-	if found.ServiceCIDRs, err = a.server.listServiceCIDRs(ctx); err != nil {
+	found.MachineID = map[string]string{
+		"machineID": info.MachineID, "systemUUID": info.SystemUUID, "providerID": self.Spec.ProviderID,
+	}[a.options.machineIDSource]
+	if found.ServiceCIDRs, err = a.server.ListServiceCIDRs(ctx); err != nil {
 		return found, err
 	}
 	if found.peers, err = a.listPeers(ctx); err != nil {
 		return found, err
 	}
 	found.Seeds = a.selectSeeds(found.peers)
-	candidate := cmp.Or(localClusterID, a.joinedID)
+
+	candidate := cmp.Or(localClusterID, a.record.joinedID)
 	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady && other.address != a.options.hostIP }) {
 		// A cluster serves, and this node's may be another. Its members restore the record.
 		candidate = ""
-	} else if a.joinedID != "" && a.recordedID == "" && !a.isMembershipConfirmed() {
+	} else if a.record.joinedID != "" && a.record.recordedID == "" && !a.record.isConfirmed() {
 		// The members of this installation's cluster may be cut off or powered off.
 		if err := a.requireNoServingPod(ctx); err != nil {
 			a.logWarning(err)
 			candidate = ""
 		}
 	}
-	err = a.initializeRecord(ctx, candidate)
-	if found.ClusterID = a.selectClusterID(); found.ClusterID == "" {
+	err = a.record.synchronizeID(ctx, candidate)
+	found.ClusterID = a.record.selectClusterID(a.settings.ClusterID)
+	if found.ClusterID == "" {
 		return found, err
 	}
 	a.logWarning(err)
 	return found, nil
-}
-
-// runDiscoveryStep calls step, which needs the API server, unless the previous one is too recent.
-func (a *agent) runDiscoveryStep(step func() error) error {
-	if time.Now().Before(a.discoveryTime) {
-		return nil
-	}
-	defer func() { a.discoveryTime = time.Now().Add(a.drawDiscoveryDelay()) }()
-	return step()
 }

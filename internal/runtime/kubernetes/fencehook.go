@@ -8,25 +8,28 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 // runFenceHook runs `ringlet fence-hook` on the machine IDs in the ConfigMap
 // ringlet-terminated. Only the few hosts that call the hook read that ConfigMap.
 // If it were mounted, each report would send all of it to every kubelet.
-func runFenceHook(ctx context.Context, server *apiServer) error {
-	reports, err := server.getDataObject(ctx, "configmaps/ringlet-terminated")
+func runFenceHook(ctx context.Context, values *options, server *kubeapi.Client) error {
+	reports, err := server.GetDataObject(ctx, "configmaps/ringlet-terminated")
 	if err != nil {
 		return err
 	}
-	list, err := createMemoryFile()
+	list, err := supervisor.CreateMemoryFile()
 	if err != nil {
 		return err
 	}
 	defer list.Close()
-	if err := list.setContents([]byte(strings.Join(slices.Collect(maps.Keys(reports.Data)), "\n"))); err != nil {
+	if err := list.SetContents([]byte(strings.Join(slices.Collect(maps.Keys(reports.Data)), "\n"))); err != nil {
 		return err
 	}
-	hook := exec.CommandContext(ctx, filepath.Join(server.options.executableDirectory, "ringlet"), "fence-hook", list.getPath())
+	hook := exec.CommandContext(ctx, filepath.Join(values.executableDirectory, "ringlet"), "fence-hook", list.GetPath())
 	hook.Stdin, hook.Stdout, hook.Stderr = os.Stdin, os.Stdout, os.Stderr
 	return hook.Run()
 }

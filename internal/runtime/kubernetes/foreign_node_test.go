@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/runtime/kubernetes/supervisor"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,7 +27,7 @@ func TestRefusedNodeStaysRefusedWhileTheRecordIsEmpty(t *testing.T) {
 	}
 	fake.setRecord(joinedID)
 	accepted := node.startPod(podSpec{}).waitUntilReady(t)
-	require.Empty(t, accepted.options.loadSettings().ConflictingID)
+	require.Empty(t, accepted.options.readSettings().ConflictingID)
 }
 
 func TestStartingNodeWaitsForReadyPodsToRestoreTheRecord(t *testing.T) {
@@ -41,7 +43,7 @@ func TestStartingNodeWaitsForReadyPodsToRestoreTheRecord(t *testing.T) {
 	fake.setRecord(otherClusterID)
 	foreign.waitForLog(t, "but --cluster-id is")
 	foreign.stop()
-	require.False(t, foreign.hasBeenReady)
+	require.False(t, foreign.pod.HasBeenReady)
 }
 
 func TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted(t *testing.T) {
@@ -59,7 +61,7 @@ func TestNodeOfAnotherInstallationWaitsWhileTheRecordIsDeleted(t *testing.T) {
 		foreign := node.startPod(podSpec{})
 		foreign.waitForLog(t, "predates this installation")
 		foreign.stop()
-		require.False(t, foreign.hasBeenReady)
+		require.False(t, foreign.pod.HasBeenReady)
 	}
 	confirmed := node.startPod(podSpec{})
 	confirmed.waitForLog(t, "predates this installation")
@@ -95,9 +97,9 @@ func TestForeignNodeStaysUnreadyWithoutARecord(t *testing.T) {
 	for name, prepare := range map[string]func(*testing.T, *testNode){
 		"state without an installation": func(t *testing.T, node *testNode) {
 			nodeOptions := &options{dataDirectory: node.directory + "/data"}
-			saved := nodeOptions.loadSettings()
+			saved := nodeOptions.readSettings()
 			saved.InstallationID = ""
-			require.NoError(t, nodeOptions.saveSettings(saved))
+			require.NoError(t, nodeOptions.writeSettings(saved))
 			node.fake.data[recordName], node.fake.podStates = nil, []string{"Running", "Ready"}
 		},
 		"API server does not answer": func(_ *testing.T, node *testNode) { node.fake.retryAfter = "0" },
@@ -115,7 +117,7 @@ func TestForeignNodeStaysUnreadyWithoutARecord(t *testing.T) {
 			node.fake.editObjects(func() { node.fake.retryAfter = "" })
 			foreign.waitForLog(t, "but --cluster-id is")
 			foreign.stop()
-			require.False(t, foreign.hasBeenReady)
+			require.False(t, foreign.pod.HasBeenReady)
 		})
 	}
 }
@@ -144,7 +146,7 @@ func TestForeignNodeObeysTheClusterIDValueWithoutARecord(t *testing.T) {
 			require.Eventually(t, func() bool {
 				log := readFile(foreign.logPath)
 				return strings.Contains(log, "no previous pod runs") || strings.Count(log, "the daemon has failed") > 1
-			}, time.Minute, tickInterval)
+			}, time.Minute, supervisor.TickInterval)
 			foreign.stop()
 			require.Empty(t, node.fake.getRecordAndKey()[0])
 			require.NotContains(t, readFile(foreign.logPath), "no previous pod runs")

@@ -12,32 +12,31 @@ import (
 	"ringlet/internal/api/client"
 )
 
-const (
-	// initTimeout exceeds the daemon's own limit on init.
-	initTimeout    = 40 * time.Second
-	clusterIDField = "clusterID"
-)
+// initTimeout exceeds the daemon's own limit on init.
+const initTimeout = 40 * time.Second
 
 // findCluster takes the next step for a daemon that is not in the recorded
-// cluster: it founds one, records one, or returns errRestart for new settings.
+// cluster: it founds one, records one, or returns errRestart or errReset.
 //
 // The ConfigMap decides. Only the recorded cluster gets a network configuration,
 // so a cluster that loses the race for the record has served no pod.
 func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 	found, err := a.discoverSettings(ctx, status.ClusterID)
-	if a.hasOutdatedLabel(status) {
+	if a.label.isOutdated(status) {
 		return errRestart
 	}
 	if err != nil {
 		a.logWarning(err)
 		return nil
 	}
-	if a.contradictsRecord(status.ClusterID) {
-		if a.needsReset = a.hasSeenNoCluster && status.AllocationCount == 0; !a.needsReset {
-			a.joinedID, a.hasSeenNoCluster = status.ClusterID, false
-			a.logWarning(a.saveNodeSettings())
+	if a.record.contradictsID(status.ClusterID) {
+		found.ClusterID = a.record.recordedID
+		if a.record.isFounding && status.AllocationCount == 0 {
+			a.settings = found.settings
+			return errReset
 		}
-		found.ClusterID = a.recordedID
+		a.record.joinedID, a.record.isFounding = status.ClusterID, false
+		a.logWarning(a.saveSettings())
 	}
 	isFounder := false
 	if found.ClusterID == "" {
@@ -59,21 +58,23 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 // reachable peers only, because init needs the vote of every seed.
 func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder bool, _ error) {
 	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady }) {
-		return false, fmt.Errorf("a pod is ready, so a cluster exists; waiting for its ID in the ConfigMap %s, which that pod restores", a.options.recordName)
+		return false, fmt.Errorf("a pod is ready, so a cluster exists; "+
+			"waiting for its ID in the ConfigMap %s, which that pod restores", a.options.recordName)
 	}
 	candidates := found.peers[:min(len(found.peers), sampleSize)]
 	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
 		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers to found the cluster")
 	}
-	installed, err := a.server.getDaemonSet(ctx)
-	nodeCount := installed.Status.DesiredNumberScheduled
+	nodeCount, err := a.server.CountSelectedNodes(ctx)
 	if err != nil || nodeCount == 0 {
 		return false, err
 	}
 	// Waiting for most nodes lets those that hold the state of an unrecorded cluster record it.
-	reachable, requiredCount := a.filterReachable(ctx, candidates), min(max(nodeCount, len(candidates)), sampleSize)/2+1
+	reachable := a.filterReachable(ctx, candidates)
+	requiredCount := min(max(nodeCount, len(candidates)), sampleSize)/2 + 1
 	if len(reachable) < requiredCount {
-		return false, fmt.Errorf("founding the cluster needs %d daemons, but this node reaches %d on TCP port %s; check the pods and the firewall, and delete the Nodes of dead machines",
+		return false, fmt.Errorf("founding the cluster needs %d daemons, but this node reaches %d on TCP port %s; "+
+			"check the pods and the firewall, and delete the Nodes of dead machines",
 			requiredCount, len(reachable), a.options.peerPort)
 	}
 	if founder := reachable[0].address; founder != a.options.hostIP {
@@ -89,12 +90,16 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 func (a *agent) foundCluster(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true, WithoutToken: true})
+	// The record, instead of a token, prevents a second founding.
+	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{
+		NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true, WithoutToken: true,
+	})
 	if err != nil && api.ConvertError(err).Cause == advice.CauseRouteOverlap {
 		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted if that route is meant for the pods", err)
 	}
-	if a.logWarning(err); result.IsNew {
-		a.discoveryInterval = 0
+	a.logWarning(err)
+	if result.IsNew {
+		a.backoff.ResetInterval()
 		a.logger.Info("founded the cluster", "cluster", result.ClusterID, "member_count", result.MemberCount)
 	}
 }

@@ -2,42 +2,44 @@ package kubernetes
 
 import (
 	"errors"
-	"os"
+	"fmt"
 	"path/filepath"
 
 	"ringlet/internal/runtime/kubernetes/cniconfig"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
-// pluginNames lists the CNI plugins in the image.
-var pluginNames = []string{"ringlet-ipam", "ringlet-veth"}
-
-// installExecutables copies the plugins and the command from the image to the node.
-func (o *options) installExecutables() error {
-	err := nodefs.InstallExecutable(filepath.Join(o.executableDirectory, "ringlet"), o.commandDirectory)
-	for _, name := range pluginNames {
-		err = errors.Join(err, nodefs.InstallExecutable(filepath.Join(o.executableDirectory, name), o.pluginDirectory))
-	}
-	return err
-}
-
-func (o *options) setReadiness(isReady bool) error {
-	if isReady {
-		return os.WriteFile(o.readyFile, nil, 0o600)
-	}
-	return os.RemoveAll(o.readyFile)
-}
+var errLeft = errors.New("the host has left the cluster, so the daemon stays stopped; " +
+	"to join as a new host, run `ringlet-kubernetes offline ringlet reset` in this pod")
 
 func (o *options) getNetworkConfig() cniconfig.Config {
 	return cniconfig.Config{Path: o.networkConfigFile, Contents: o.networkConfig, DataDirectory: o.dataDirectory}
 }
 
-// disableOverridingConfigs keeps other allocators from serving pods. The caller holds the daemon's lock.
+func (o *options) getDataDiskPath() string {
+	return filepath.Join(o.runtimeDirectory, "data-disk.json")
+}
+
+// installExecutables copies the plugins and the command from the image to the node.
+func (o *options) installExecutables() error {
+	err := nodefs.InstallExecutable(filepath.Join(o.executableDirectory, "ringlet"), o.commandDirectory)
+	for _, name := range cniconfig.PluginNames {
+		err = errors.Join(err, nodefs.InstallExecutable(filepath.Join(o.executableDirectory, name), o.pluginDirectory))
+	}
+	return err
+}
+
+func (a *agent) setReadiness(isReady bool) error {
+	return nodefs.SetMarker(a.options.readyFile, isReady)
+}
+
+// disableOverridingConfigs keeps other allocators from serving pods.
 func (a *agent) disableOverridingConfigs() error {
-	if a.options.needsImport && !a.options.getNetworkConfig().WasInstalled() {
+	config := a.options.getNetworkConfig()
+	if a.options.needsImport && !config.WasInstalled() {
 		return nil // Until the import has finished, the operator edits the previous allocator's file.
 	}
-	names, err := a.options.getNetworkConfig().DisableOverridingFiles()
+	names, err := config.DisableOverridingFiles()
 	if len(names) > 0 {
 		a.logger.Warn("disabled the network configurations that took precedence over Ringlet's; "+
 			"recreate the pods that started with them, since their addresses may be duplicates", "files", names)
@@ -45,7 +47,26 @@ func (a *agent) disableOverridingConfigs() error {
 	return err
 }
 
-// withdrawNode makes the node and the pod unready.
-func (a *agent) withdrawNode() error {
-	return errors.Join(a.options.getNetworkConfig().Remove(), a.disableOverridingConfigs(), a.options.setReadiness(false))
+// withdrawNode makes the node and the pod unready, and logs cause.
+func (a *agent) withdrawNode(cause error) {
+	a.logWarning(errors.Join(cause, a.options.getNetworkConfig().Remove(), a.disableOverridingConfigs(), a.setReadiness(false)))
+}
+
+func (a *agent) withdrawDepartedNode() {
+	a.pod.ProvidesFallback.Store(false)
+	a.withdrawNode(errLeft)
+}
+
+// withdrawForeignNode does nothing unless the node belongs to another cluster than the recorded one.
+func (a *agent) withdrawForeignNode() {
+	if !a.record.isNodeForeign() {
+		return
+	}
+	// No daemon has accepted a.settings.
+	saved := a.options.readSettings()
+	saved.ConflictingID = a.record.recordedID
+	cause := fmt.Errorf("this node belongs to cluster %s, but the ConfigMap %s records %s, so it serves no pod; "+
+		"correct the ConfigMap, or drain the node and run `ringlet-kubernetes offline ringlet reset` in this pod",
+		a.record.joinedID, a.options.recordName, a.record.recordedID)
+	a.withdrawNode(errors.Join(cause, a.options.writeSettings(saved)))
 }

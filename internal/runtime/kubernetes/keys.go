@@ -2,103 +2,113 @@ package kubernetes
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
-	"time"
 
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 const keyField = "cluster.key"
 
-// prepareKeys fills a.keys, which is the daemon's key file. The first agent of a new
-// cluster generates the key, so that it never passes through Helm. The agents then
-// read the Secret itself, because the kubelet may take a minute to update its mount.
-func (a *agent) prepareKeys(ctx context.Context) error {
-	if a.copyMountedKeys() {
+// keyStore keeps the daemon's key file, which is in memory, equal to the last valid contents of the Secret.
+type keyStore struct {
+	*environment
+	file *supervisor.MemoryFile
+	// keys are those in file, or nil before prepareKeys has succeeded.
+	keys []clusterkey.Key
+	// secretContents replaces the mounted Secret once followSecret has set it, concurrently.
+	secretContents atomic.Pointer[[]byte]
+}
+
+func (s *keyStore) formatVariable() string { return "RINGLET_KEY_FILE=" + s.file.GetPath() }
+
+// prepareKeys fills the key file. The first agent of a new cluster generates the key, so that it never passes through
+// Helm. The agents then read the Secret itself, because the kubelet may take a minute to update its mount.
+func (s *keyStore) prepareKeys(ctx context.Context, hasCluster bool) error {
+	if isCopied := s.copyMountedKeys(); isCopied {
 		return nil
 	}
-	keys, err := a.server.initializeSecret(ctx, nil)
-	if err == nil && len(keys) == 0 && cmp.Or(a.settings.ClusterID, a.recordedID) == "" && len(a.options.extraSeeds) == 0 && a.options.generatesKey {
-		if err = a.requireNoServingPod(ctx); err == nil {
+	contents, err := s.initializeSecret(ctx, nil)
+	if err == nil && len(contents) == 0 && !hasCluster && s.options.generatesKey {
+		if err = s.requireNoServingPod(ctx); err == nil {
 			key := clusterkey.GenerateKey()
-			keys, err = a.server.initializeSecret(ctx, fmt.Appendf(nil, "%x\n", key[:]))
+			contents, err = s.initializeSecret(ctx, fmt.Appendf(nil, "%x\n", key[:]))
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("read or generate the cluster's key: %w", err)
 	}
-	if len(keys) == 0 {
-		return fmt.Errorf("the Secret %s has no %q; store the key file of the cluster there", a.options.keySecretName, keyField)
+	if len(contents) == 0 {
+		return fmt.Errorf("the Secret %s has no %q; store the key file of the cluster there", s.options.keySecretName, keyField)
 	}
-	return a.setKeys(keys)
+	return s.setContents(contents)
 }
 
 // initializeSecret returns the key file in the Secret. It first stores candidate if there is none.
-func (s *apiServer) initializeSecret(ctx context.Context, candidate []byte) ([]byte, error) {
-	encoded, err := s.initializeField(ctx, "secrets/"+s.options.keySecretName, keyField, base64.StdEncoding.EncodeToString(candidate))
+func (s *keyStore) initializeSecret(ctx context.Context, candidate []byte) ([]byte, error) {
+	resource := "secrets/" + s.options.keySecretName
+	encoded, err := s.server.InitializeField(ctx, resource, keyField, base64.StdEncoding.EncodeToString(candidate))
 	if err != nil {
 		return nil, err
 	}
 	return base64.StdEncoding.DecodeString(encoded)
 }
 
-// lacksMountedKeys reports whether the mount of a Secret that the agents may write is empty.
-func (o *options) lacksMountedKeys() bool {
-	mounted, _ := os.ReadFile(o.keyFile) // An empty Secret has no file.
-	return o.generatesKey && len(mounted) == 0
+// isSecretEmptied reports whether the mount of a Secret that the agents may write is empty.
+func (s *keyStore) isSecretEmptied() bool {
+	mounted, _ := os.ReadFile(s.options.keyFile) // An empty Secret has no file.
+	return s.options.generatesKey && len(mounted) == 0
 }
 
-func (a *agent) restoreKeys(ctx context.Context) error {
-	if !a.options.lacksMountedKeys() {
-		return nil
-	}
-	_, err := a.server.initializeSecret(ctx, a.keys.contents)
-	return err
-}
-
-// followSecret updates a.secretKeys until ctx ends, because the kubelet does not update the mounts of a deleted pod.
-func (a *agent) followSecret(ctx context.Context, server apiServer) {
+// followSecret updates secretContents until ctx ends, because the kubelet does not update the mounts of a deleted pod.
+func (s *keyStore) followSecret(ctx context.Context) {
 	hasWarned := false
-	for sleepFor(ctx, max(maxDiscoveryInterval, time.Until(server.retryTime))) {
-		if keys, err := server.initializeSecret(ctx, nil); err == nil {
-			a.secretKeys.Store(&keys)
-		} else if errors.Is(err, errNotPermitted) && !hasWarned {
+	for supervisor.SleepFor(ctx, max(kubeapi.MaxInterval, s.server.GetRetryDelay())) {
+		if contents, err := s.initializeSecret(ctx, nil); err == nil {
+			s.secretContents.Store(&contents)
+		} else if errors.Is(err, kubeapi.ErrNotPermitted) && !hasWarned {
 			hasWarned = true
-			a.logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; finish or roll back the rollout first", "error", err)
+			s.logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; "+
+				"finish or roll back the rollout first", "error", err)
 		}
 	}
 }
 
-// copyMountedKeys reports whether it has changed a.keys. A deleted or malformed Secret changes nothing.
-func (a *agent) copyMountedKeys() bool {
-	mounted, err := os.ReadFile(a.options.keyFile)
-	if current := a.secretKeys.Load(); current != nil {
+// copyMountedKeys reports whether it has changed the key file. A deleted or malformed Secret changes nothing.
+func (s *keyStore) copyMountedKeys() bool {
+	mounted, err := os.ReadFile(s.options.keyFile)
+	if current := s.secretContents.Load(); current != nil {
 		mounted, err = *current, nil
 	}
-	if err != nil || len(mounted) == 0 || bytes.Equal(mounted, a.keys.contents) {
+	if err != nil || len(mounted) == 0 || bytes.Equal(mounted, s.file.Contents) {
 		return false
 	}
-	if err = a.setKeys(mounted); err != nil {
-		a.logWarning(fmt.Errorf("cannot reload the keys: %w", err))
+	if err = s.setContents(mounted); err != nil {
+		s.logWarning(fmt.Errorf("cannot reload the keys: %w", err))
 	}
 	return err == nil
 }
 
-func (a *agent) reloadKeys(daemon *process) {
-	if a.copyMountedKeys() {
-		a.logWarning(daemon.Signal(syscall.SIGHUP))
+func (s *keyStore) reloadKeys(daemon *supervisor.Process) {
+	if isChanged := s.copyMountedKeys(); isChanged {
+		s.logWarning(daemon.Signal(syscall.SIGHUP))
 	}
 }
 
-func (a *agent) setKeys(contents []byte) error {
-	if _, err := clusterkey.ParseFile(contents, "in the Secret "+a.options.keySecretName); err != nil {
-		return err
+func (s *keyStore) setContents(contents []byte) error {
+	keys, err := clusterkey.ParseFile(contents, "in the Secret "+s.options.keySecretName)
+	if err == nil {
+		err = s.file.SetContents(contents)
 	}
-	return a.keys.setContents(contents)
+	if err == nil {
+		s.keys = keys
+	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -39,7 +40,7 @@ func TestForeignNodeIsWithdrawnAfterALateMount(t *testing.T) {
 		log := readFile(foreign.logPath)
 		_, err := os.Stat(foreign.options.networkConfigFile)
 		return strings.Contains(log, "no previous pod runs") || (err != nil && strings.Contains(log, "but --cluster-id is"))
-	}, time.Minute, tickInterval)
+	}, time.Minute, supervisor.TickInterval)
 	require.NotContains(t, readFile(foreign.logPath), "no previous pod runs")
 }
 
@@ -51,11 +52,11 @@ func TestNodeKeepsItsSiteAfterALateMount(t *testing.T) {
 }
 
 func TestNoFallbackRunsInAnotherClusterThanTheRecordedOne(t *testing.T) {
-	local := newAgent(t, newFakeAPIServer())
-	local.options.revision, local.recordedID = "2", "recorded"
+	local := newIdleAgent(t, newFakeAPIServer())
+	local.pod.Revision, local.record.recordedID = "2", "recorded"
 	for clusterID, mayRun := range map[string]bool{"recorded": true, "earlier": false} {
-		require.NoError(t, os.WriteFile(local.options.getSavedRevisionPath(), []byte(`{"variables": ["RINGLET_CLUSTER_ID=`+clusterID+`"]}`), 0o600))
-		require.Equal(t, mayRun, local.loadFallbackVariables() != nil, clusterID)
+		require.NoError(t, os.WriteFile(local.options.dataDirectory+"/kubernetes-revision.json", []byte(`{"variables": ["RINGLET_CLUSTER_ID=`+clusterID+`"]}`), 0o600))
+		require.Equal(t, mayRun, local.loadFallback() != nil, clusterID)
 	}
 }
 

@@ -8,16 +8,6 @@ import (
 	"ringlet/internal/testing/prerequisite"
 )
 
-func TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout(t *testing.T) {
-	values := options{networkConfigFile: "10-ringlet.conflist", networkConfig: `{"cniVersion": "1.1.0"}`}
-	var violation error
-	// The Node names the release of Docker, and not that of cri-dockerd, which runs the plugins and may predate CNI 1.1.0.
-	if values.checkRuntimeSupport("docker://20.10.24") == nil {
-		violation = errors.New("cniVersion 1.1.0 is accepted for an unknown release of cri-dockerd")
-	}
-	knownbug.ExpectFailure(t, "N75", violation, "unknown release of cri-dockerd")
-}
-
 func TestRollbackRestoresTheKeyAfterEveryNodeHasRebooted(t *testing.T) {
 	prerequisite.RequireRoot(t)
 	t.Parallel()

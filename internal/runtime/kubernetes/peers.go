@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 const (
@@ -29,7 +31,7 @@ func (a *agent) listPeers(ctx context.Context) ([]peer, error) {
 	// During an upgrade a node has two pods, and with dual stack two addresses.
 	isReady := map[netip.Addr]bool{}
 	for token := ""; len(isReady) < sampleSize; {
-		endpoints, nextToken, err := a.server.listEndpoints(ctx, token)
+		endpoints, nextToken, err := a.server.ListEndpoints(ctx, token)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +59,9 @@ var seedOrder = maphash.MakeSeed()
 
 // selectSeeds returns the endpoints of some ready peers. Before any is ready, all agents select the first peers.
 func (a *agent) selectSeeds(peers []peer) []string {
-	candidates := slices.DeleteFunc(slices.Clone(peers), func(candidate peer) bool { return !candidate.isReady || candidate.address == a.options.hostIP })
+	candidates := slices.DeleteFunc(slices.Clone(peers), func(candidate peer) bool {
+		return !candidate.isReady || candidate.address == a.options.hostIP
+	})
 	slices.SortFunc(candidates, func(left, right peer) int {
 		return cmp.Compare(maphash.Comparable(seedOrder, left.address), maphash.Comparable(seedOrder, right.address))
 	})
@@ -92,14 +96,14 @@ func (a *agent) filterReachable(ctx context.Context, peers []peer) []peer {
 }
 
 func acceptsConnection(ctx context.Context, endpoint string) bool {
-	ctx, cancel := context.WithTimeout(ctx, checkInterval)
+	ctx, cancel := context.WithTimeout(ctx, supervisor.CheckInterval)
 	defer cancel()
 	for range dialAttemptCount {
 		if connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint); err == nil {
 			_ = connection.Close()
 			return true
 		}
-		sleepFor(ctx, tickInterval)
+		supervisor.SleepFor(ctx, supervisor.TickInterval)
 	}
 	return false
 }

@@ -58,7 +58,7 @@ func TestPodThatWasCutOffWhileReadyPreventsANewClusterAndANewKey(t *testing.T) {
 	t.Parallel()
 	fake := newFakeAPIServer("Running")
 	fake.pods = `{"status": {"conditions": [{"type": "Ready", "status": "False"}, {"type": "ContainersReady", "status": "True"}]}}`
-	local := newAgentWithoutKey(t, fake)
+	local := newIdleAgent(t, fake)
 	local.client = client.New("/nonexistent")
 	require.ErrorContains(t, local.prepareKeys(t.Context()), "a cluster exists")
 	require.Empty(t, fake.getRecordAndKey())
@@ -74,8 +74,8 @@ func TestPodThatWasCutOffWhileReadyPreventsANewClusterAndANewKey(t *testing.T) {
 func TestTheRecordOverridesASavedClusterID(t *testing.T) {
 	fake := newFakeAPIServer()
 	fake.setRecord("recorded")
-	local := newAgent(t, fake)
-	require.NoError(t, local.options.saveSettings(settings{Site: "a", ClusterID: "saved"}))
+	local := newIdleAgent(t, fake)
+	require.NoError(t, local.options.writeSettings(settings{Site: "a", ClusterID: "saved"}))
 	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, "recorded", local.settings.ClusterID)
 
@@ -127,7 +127,7 @@ func TestClusterIDThatWasNeverJoinedEndsWithItsPod(t *testing.T) {
 	node.mountKey()
 	wrong := node.startPod(podSpec{configure: func(o *options) { o.clusterID = otherClusterID }})
 	wrong.waitUntilItExpectsOtherCluster(t)
-	require.Eventually(t, func() bool { return wrong.options.loadSettings().Site != "" }, time.Minute, 20*time.Millisecond)
+	require.Eventually(t, func() bool { return wrong.options.readSettings().Site != "" }, time.Minute, 20*time.Millisecond)
 	wrong.stop()
 	node.startPod(podSpec{}).waitUntilReady(t)
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/runtime/kubernetes/supervisor"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -15,7 +17,7 @@ func (f *fakeAPIServer) waitForBackup(t *testing.T, expectedID string) {
 	require.Eventually(t, func() (isEqual bool) {
 		f.editObjects(func() { isEqual = f.data[backupName][clusterIDField] == expectedID })
 		return isEqual
-	}, time.Minute, tickInterval)
+	}, time.Minute, supervisor.TickInterval)
 }
 
 // emptyRecordOfStoppedCluster founds a cluster on a node of its own, and returns its ID.
@@ -44,7 +46,7 @@ func TestNewNodeRecordsNoSecondClusterWhileEveryMemberRestarts(t *testing.T) {
 	node.mountKey()
 	expectedID := node.emptyRecordOfStoppedCluster(t)
 	added := node.startPod(podSpec{})
-	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, supervisor.TickInterval)
 	require.Equal(t, expectedID, node.fake.getRecordAndKey()[0])
 	added.waitUntilItExpectsCluster(t, expectedID)
 	require.NoFileExists(t, added.options.networkConfigFile)
@@ -95,6 +97,6 @@ func TestReinstallationWithTheSameSecretFoundsNoSecondCluster(t *testing.T) {
 	expectedID := node.emptyRecordOfStoppedCluster(t)
 	node.fake.editObjects(func() { node.fake.installationCount++ })
 	node.startPod(podSpec{})
-	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return node.fake.getRecordAndKey()[0] != "" }, time.Minute, supervisor.TickInterval)
 	require.Equal(t, expectedID, node.fake.getRecordAndKey()[0])
 }

@@ -11,33 +11,44 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/hostnetwork"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
 )
 
 const (
 	// One host that knows a Service range suffices to refuse a block. So the members
 	// take turns, and together read the ranges about twice a second.
-	serviceCheckWindowPerMember = time.Second
-	maxServiceCheckWindow       = 5 * time.Minute
+	refreshWindowPerMember = time.Second
+	maxRefreshWindow       = 5 * time.Minute
 )
 
-// refreshMember runs in each check of a member's daemon, and returns errRestart for new settings.
+// refreshSettings ends each check of a daemon that answers. It returns errRestart if that needs other settings.
+func (a *agent) refreshSettings(ctx context.Context, status api.Status, isMember bool) error {
+	switch {
+	case hostnetwork.HasLostAddress(a.options.hostIP):
+		return a.backoff.RunIfDue(func() error { return a.followNodeAddress(ctx) })
+	case isMember && status.HostID != "":
+		return a.refreshMember(ctx, status)
+	}
+	return a.backoff.RunIfDue(func() error { return a.findCluster(ctx, status) })
+}
+
 func (a *agent) refreshMember(ctx context.Context, status api.Status) error {
-	// A slow API server must not delay a successor's request for the lock, or the restart of a daemon.
-	ctx, cancel := context.WithTimeout(ctx, startupDiscoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, shortRequestTimeout)
 	defer cancel()
-	if a.hasOutdatedObjects() {
-		if err := a.runDiscoveryStep(func() error { return a.restoreObjects(ctx, status) }); err != nil {
+	record := a.record
+	if record.readMountedID() != record.joinedID || record.backedUpID != record.joinedID || a.keys.isSecretEmptied() {
+		if err := a.backoff.RunIfDue(func() error { return a.restoreObjects(ctx, status) }); err != nil {
 			return err
 		}
 	}
-	if time.Now().Before(a.serviceCheckTime) || time.Now().Before(a.server.retryTime) {
+	if time.Now().Before(a.refreshTime) || a.server.GetRetryDelay() > 0 {
 		return nil
 	}
-	window := min(serviceCheckWindowPerMember*time.Duration(status.MemberCount+1), maxServiceCheckWindow)
-	a.serviceCheckTime = time.Now().Add(rand.N(window))
-	cidrs, err := a.server.listServiceCIDRs(ctx)
+	window := min(refreshWindowPerMember*time.Duration(status.MemberCount+1), maxRefreshWindow)
+	a.refreshTime = time.Now().Add(rand.N(window))
+	cidrs, err := a.server.ListServiceCIDRs(ctx)
 	if err != nil {
-		a.serviceCheckTime = a.serviceCheckTime.Add(maxDiscoveryInterval)
+		a.refreshTime = a.refreshTime.Add(kubeapi.MaxInterval)
 	} else if !slices.Equal(cidrs, a.settings.ServiceCIDRs) {
 		a.settings.ServiceCIDRs = cidrs
 		return errRestart
@@ -45,38 +56,58 @@ func (a *agent) refreshMember(ctx context.Context, status api.Status) error {
 	return nil
 }
 
+// restoreObjects fills an emptied ConfigMap or Secret again, and returns errRestart if another cluster is recorded.
+func (a *agent) restoreObjects(ctx context.Context, status api.Status) error {
+	// A host that reaches none of its peers may be all that remains of an earlier cluster.
+	candidate := ""
+	if status.NeighborCount > 0 || status.MemberCount == 1 {
+		candidate = a.record.joinedID
+	}
+	err := a.record.synchronizeID(ctx, candidate)
+	if a.record.isNodeForeign() {
+		a.settings.ClusterID = a.record.recordedID
+		return errRestart
+	}
+	if err == nil && candidate != "" && a.keys.isSecretEmptied() {
+		_, err = a.keys.initializeSecret(ctx, a.keys.file.Contents)
+	}
+	a.logWarning(err)
+	return nil
+}
+
 // followNodeAddress replaces a hostIP that the node has lost, and then returns errRestart.
 func (a *agent) followNodeAddress(ctx context.Context) error {
-	self, err := a.server.getNode(ctx)
+	previous := a.options.hostIP
+	self, err := a.server.GetNode(ctx, a.options.nodeName)
 	// This is the order in which the kubelet selects a pod's hostIP.
 	for _, kind := range []string{"InternalIP", "ExternalIP"} {
 		for _, entry := range self.Status.Addresses {
 			address, _ := netip.ParseAddr(entry.Address)
-			if entry.Type == kind && address.BitLen() == a.options.hostIP.BitLen() && !hostnetwork.HasLostAddress(address) {
-				a.logger.Warn("the node's address has changed", "previous", a.options.hostIP, "address", address)
+			if entry.Type == kind && address.BitLen() == previous.BitLen() && !hostnetwork.HasLostAddress(address) {
+				a.logger.Warn("the node's address has changed", "previous", previous, "address", address)
 				a.options.hostIP = address
 				return errRestart
 			}
 		}
 	}
-	a.logWarning(errors.Join(fmt.Errorf("the node has lost its address %s; waiting for its Node to list another", a.options.hostIP), err))
+	a.logWarning(errors.Join(fmt.Errorf("the node has lost its address %s; waiting for its Node to list another", previous), err))
 	return nil
 }
 
 // refreshAfterFailure rereads the settings that can keep a daemon from starting.
 func (a *agent) refreshAfterFailure(ctx context.Context) {
-	a.requestUnknownLabel(ctx)
+	a.label.requestIfUnknown(ctx)
 	switch {
 	case hostnetwork.HasLostAddress(a.options.hostIP):
-		_ = a.runDiscoveryStep(func() error { return a.followNodeAddress(ctx) }) // The daemon restarts anyway.
-	case a.settings.ClusterID != "" && a.options.readMountedRecord() != a.recordedID:
+		_ = a.backoff.RunIfDue(func() error { return a.followNodeAddress(ctx) }) // The daemon restarts anyway.
+	case a.settings.ClusterID != "" && a.record.readMountedID() != a.record.recordedID:
 		// A daemon that the record contradicts cannot start without the answer. Any other must not wait for it.
-		if !a.contradictsRecord(a.joinedID) {
+		if !a.record.isNodeForeign() {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, startupDiscoveryTimeout)
+			ctx, cancel = context.WithTimeout(ctx, shortRequestTimeout)
 			defer cancel()
 		}
-		a.logWarning(a.runDiscoveryStep(func() error { return a.initializeRecord(ctx, "") }))
-		a.settings.ClusterID = a.selectClusterID()
+		a.logWarning(a.backoff.RunIfDue(func() error { return a.record.synchronizeID(ctx, "") }))
+		a.settings.ClusterID = a.record.selectClusterID(a.settings.ClusterID)
 	}
 }

@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/nodefs"
+	"ringlet/internal/runtime/kubernetes/rollout"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -53,7 +55,7 @@ func TestDryRunHasIPv6ExactlyIfTheClusterHas(t *testing.T) {
 	early := node.startPod(dualStack)
 	early.waitForLog(t, "the rollout halts")
 	early.stop()
-	require.NoError(t, runToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "enable-ipv6", "fd00:32::/64", "--runtime-dir", node.directory+"/run")))
+	require.NoError(t, supervisor.RunToCompletion(exec.Command(node.executableDirectory+"/ringlet", "block", "enable-ipv6", "fd00:32::/64", "--runtime-dir", node.directory+"/run")))
 	node.startPod(dualStack).waitUntilReady(t)
 }
 
@@ -74,13 +76,13 @@ func TestDeletedPodServesUntilItsSuccessorIsReady(t *testing.T) {
 	previous.waitForLog(t, "keeps serving")
 	setSuccessor("False")
 	node.waitForAllocation()
-	successor, err := openDaemonLock(previous.options.runtimeDirectory)
+	successor, err := supervisor.OpenLock(previous.options.runtimeDirectory)
 	require.NoError(t, err)
 	defer successor.Close()
-	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
+	require.NoError(t, successor.TakeOver(t.Context(), time.Minute))
 	require.False(t, hasStopped.Load())
 	setSuccessor("True")
-	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
+	require.Eventually(t, hasStopped.Load, 2*time.Minute, supervisor.TickInterval)
 }
 
 func setRevision(revision string) func(*options) {
@@ -112,34 +114,34 @@ func TestDeletedPodRunsTheFallbackUntilItsSuccessorIsReady(t *testing.T) {
 	defer node.fake.editObjects(func() { node.fake.pods = "" })
 	var hasStopped atomic.Bool
 	go func() { halted.stop(); hasStopped.Store(true) }()
-	require.Eventually(t, func() bool { return hasStopped.Load() || strings.Contains(readFile(halted.logPath), "keeps serving") }, time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return hasStopped.Load() || strings.Contains(readFile(halted.logPath), "keeps serving") }, time.Minute, supervisor.TickInterval)
 	setSuccessor("False")
 	attemptCount := strings.Count(readFile(halted.logPath), "the rollout halts")
-	require.Never(t, hasStopped.Load, minUpgradeRetryDelay+upgradeTimeout, tickInterval)
+	require.Never(t, hasStopped.Load, rollout.MinRetryDelay+rollout.UpgradeTimeout, supervisor.TickInterval)
 	require.Equal(t, attemptCount, strings.Count(readFile(halted.logPath), "the rollout halts"), "the deleted pod retried its upgrade")
 	node.waitForAllocation()
-	successor, err := openDaemonLock(halted.options.runtimeDirectory)
+	successor, err := supervisor.OpenLock(halted.options.runtimeDirectory)
 	require.NoError(t, err)
 	defer successor.Close()
-	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
+	require.NoError(t, successor.TakeOver(t.Context(), time.Minute))
 	setSuccessor("True")
-	require.Eventually(t, hasStopped.Load, 2*time.Minute, tickInterval)
+	require.Eventually(t, hasStopped.Load, 2*time.Minute, supervisor.TickInterval)
 }
 
 func TestDeletedPodDoesNotRetryItsUpgradeAfterALeave(t *testing.T) {
 	t.Parallel()
-	local := newAgent(t, newFakeAPIServer())
-	local.options.runtimeDirectory = t.TempDir()
-	lock, err := openDaemonLock(local.options.runtimeDirectory)
+	local := newIdleAgent(t, newFakeAPIServer())
+	lock, err := supervisor.OpenLock(local.options.runtimeDirectory)
 	require.NoError(t, err)
 	defer lock.Close()
-	local.lock, local.client, local.directories = lock, client.New(local.options.runtimeDirectory), &nodeDirectories{}
-	local.isTerminating.Store(true)
-	local.providesFallback.Store(true)
+	local.lock, local.mounts = lock, &nodefs.Mounts{}
+	local.isDeleted.Store(true)
+	local.pod.ProvidesFallback.Store(true)
 	local.withdrawDepartedNode()
-	ctx, cancel := context.WithTimeout(t.Context(), checkInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), supervisor.CheckInterval)
 	defer cancel()
-	local.serveFallback(ctx, 0)
+	_, err = local.serveFallback(ctx)
+	require.NoError(t, err)
 	require.Error(t, ctx.Err(), "the pod's next attempt became due")
 }
 
@@ -164,10 +166,10 @@ func TestDaemonFollowsTheAddressOfItsNode(t *testing.T) {
 }
 
 func TestMemberRestartsItsDaemonForANewServiceCIDR(t *testing.T) {
-	local := newAgent(t, newFakeAPIServer())
+	local := newIdleAgent(t, newFakeAPIServer())
 	require.ErrorIs(t, local.refreshMember(t.Context(), api.Status{}), errRestart)
 	require.Equal(t, []string{"10.96.0.0/12"}, local.settings.ServiceCIDRs)
-	local.serviceCheckTime = time.Time{}
+	local.refreshTime = time.Time{}
 	require.NoError(t, local.refreshMember(t.Context(), api.Status{}))
 }
 

@@ -6,9 +6,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 // serveServiceCIDRs lets the daemon read the current ranges before a plan change, until stop is called.
@@ -21,23 +22,22 @@ func (a *agent) serveServiceCIDRs(ctx context.Context) (stop func()) {
 		a.logWarning(err)
 		return func() {}
 	}
-	server := *a.server // Its retryTime is not safe for concurrent use.
 	go func() {
 		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go replyWithServiceCIDRs(ctx, server, connection)
+			go replyWithServiceCIDRs(ctx, a.server, connection)
 		}
 	}()
 	return func() { _ = listener.Close() }
 }
 
 // replyWithServiceCIDRs retries, because all nodes send this request at once, and the API server may throttle them.
-func replyWithServiceCIDRs(ctx context.Context, server apiServer, connection net.Conn) {
+func replyWithServiceCIDRs(ctx context.Context, server *kubeapi.Client, connection net.Conn) {
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, api.ServiceCIDRTimeout)
 	defer cancel()
-	cidrs, err := server.listServiceCIDRs(ctx)
-	for err != nil && sleepFor(ctx, max(time.Until(server.retryTime), 0)+rand.N(2*minDiscoveryInterval)) {
-		cidrs, err = server.listServiceCIDRs(ctx)
+	cidrs, err := server.ListServiceCIDRs(ctx)
+	for err != nil && supervisor.SleepFor(ctx, server.GetRetryDelay()+rand.N(2*kubeapi.MinInterval)) {
+		cidrs, err = server.ListServiceCIDRs(ctx)
 	}
 	reply := api.ServiceCIDRReply{CIDRs: cidrs}
 	if err != nil {

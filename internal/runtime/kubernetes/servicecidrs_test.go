@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
@@ -21,7 +22,7 @@ func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
 	addBlock := func(cidr string) error { return node.runRinglet("block", "add", cidr) }
 	// One throttled request stops the agent's periodic reads.
 	fake.editObjects(func() { fake.serviceCIDR, fake.retryAfter = "203.0.113.0/24", "200" })
-	require.Eventually(t, func() bool { return fake.throttledCount.Load() > 0 }, livenessTimeout, tickInterval)
+	require.Eventually(t, func() bool { return fake.throttledCount.Load() > 0 }, supervisor.LivenessTimeout, supervisor.TickInterval)
 	require.Regexp(t, "cannot read the address ranges(?s:.*)repeat the command", addBlock("203.0.113.0/24"))
 	fake.editObjects(func() { fake.retryAfter = "" })
 	require.ErrorContains(t, addBlock("203.0.113.0/24"), "would overlap")
@@ -29,13 +30,13 @@ func TestBlockAddRefusesAServiceCIDRThatNoAgentHasRead(t *testing.T) {
 }
 
 func (n *testNode) runRinglet(arguments ...string) error {
-	return runToCompletion(exec.Command(n.executableDirectory+"/ringlet", append(arguments, "--runtime-dir", n.directory+"/run")...))
+	return supervisor.RunToCompletion(exec.Command(n.executableDirectory+"/ringlet", append(arguments, "--runtime-dir", n.directory+"/run")...))
 }
 
 // createUnreadServiceCIDR first stops the periodic reads of the agentCount agents, with one throttled request each.
 func (f *fakeAPIServer) createUnreadServiceCIDR(t *testing.T, cidr string, agentCount int32) {
 	f.editObjects(func() { f.serviceCIDR, f.retryAfter = cidr, "200" })
-	require.Eventually(t, func() bool { return f.throttledCount.Load() >= agentCount }, livenessTimeout, tickInterval)
+	require.Eventually(t, func() bool { return f.throttledCount.Load() >= agentCount }, supervisor.LivenessTimeout, supervisor.TickInterval)
 	f.editObjects(func() { f.retryAfter = "" })
 }
 
@@ -77,9 +78,9 @@ func TestServiceCIDRInsideABlockIsReportedUntilItIsReserved(t *testing.T) {
 		require.EventuallyWithT(t, func(collector *assert.CollectT) {
 			overview, err := client.Get[api.Overview](t.Context(), running.client, api.OverviewPath)
 			require.NoError(collector, err)
-			assert.True(collector, isServing(overview.Status))
+			assert.True(collector, supervisor.IsServing(overview.Status))
 			assert.Equal(collector, isExpected, strings.Contains(strings.Join(overview.Notices, "\n"), expectedNotice))
-		}, livenessTimeout, tickInterval)
+		}, supervisor.LivenessTimeout, supervisor.TickInterval)
 	}
 	node.fake.editObjects(func() { node.fake.serviceCIDR = cidr })
 	waitForNotice(true)

@@ -1,8 +1,6 @@
 package kubernetes
 
 import (
-	"cmp"
-	"encoding/json"
 	"net"
 	"os"
 	"path/filepath"
@@ -22,11 +20,9 @@ type settings struct {
 	ServiceCIDRs []string `json:"service_cidrs"`
 	// Runtime is the container runtime, as NAME://VERSION. The daemon does not use it.
 	Runtime string `json:"runtime,omitempty"`
-	// IsFounding, which is set only in the node's copy, saves agent.hasSeenNoCluster.
-	IsFounding bool `json:"founding,omitempty"`
-	// ConflictingID, which is set only in the node's copy, is the last recorded ID if that differs from ClusterID.
-	ConflictingID string `json:"conflicting_id,omitempty"`
-	// InstallationID, which is set only in the node's copy, saves agent.confirmedInstallationID.
+	// Only the node's copy has these fields, which save the clusterRecord.
+	IsFounding     bool   `json:"founding,omitempty"`
+	ConflictingID  string `json:"conflicting_id,omitempty"`
 	InstallationID string `json:"installation_id,omitempty"`
 }
 
@@ -37,28 +33,16 @@ func (s settings) isEqual(other settings) bool {
 
 func (o *options) getSettingsPath() string { return filepath.Join(o.dataDirectory, "kubernetes.json") }
 
-// loadSettings returns zero settings if the copy is missing or damaged, since the API server has them all.
-func (o *options) loadSettings() (loaded settings) {
-	if contents, err := os.ReadFile(o.getSettingsPath()); err != nil || json.Unmarshal(contents, &loaded) != nil {
-		return settings{}
-	}
-	return loaded
+// readSettings returns zero settings if the copy is missing or damaged, since the API server has them all.
+func (o *options) readSettings() settings { return nodefs.LoadJSON[settings](o.getSettingsPath()) }
+
+func (o *options) writeSettings(values settings) error {
+	return nodefs.SaveJSON(o.getSettingsPath(), values)
 }
 
-func (o *options) saveSettings(values settings) error {
-	contents, _ := json.Marshal(values) // Strings always encode.
-	return nodefs.UpdateFile(o.getSettingsPath(), contents, 0o600)
-}
-
-// saveNodeSettings saves no cluster's ID before the daemon has joined it, because it may be a wrong value.
-func (a *agent) saveNodeSettings() error {
-	if a.recordedID == a.joinedID {
-		a.confirmedInstallationID = cmp.Or(a.installationID, a.confirmedInstallationID)
-	}
-	saved := a.settings
-	saved.InstallationID = a.confirmedInstallationID
-	saved.ClusterID, saved.IsFounding, saved.ConflictingID = a.joinedID, a.hasSeenNoCluster, a.getConflictingID()
-	err := a.options.saveSettings(saved)
+func (a *agent) saveSettings() error {
+	saved := a.record.saveTo(a.settings)
+	err := a.options.writeSettings(saved)
 	if err == nil {
 		a.savedSettings = saved
 	}
@@ -66,31 +50,21 @@ func (a *agent) saveNodeSettings() error {
 }
 
 // hasReplacedSettings reports whether the node's copy has another cluster or site than this agent
-// knows, as after a late mount of the data directory's disk. It stays true until prepareSettings.
+// knows, as after a late mount of the data directory's disk.
 func (a *agent) hasReplacedSettings() bool {
-	if current := a.options.loadSettings(); current.ClusterID != "" && (current.ClusterID != a.savedSettings.ClusterID || current.Site != a.savedSettings.Site) {
-		a.wereSettingsReplaced = true
-	}
-	return a.wereSettingsReplaced
+	current, known := a.options.readSettings(), a.savedSettings
+	return current.ClusterID != "" && (current.ClusterID != known.ClusterID || current.Site != known.Site)
 }
 
 // formatEnvironment returns the daemon's variables.
 func (o *options) formatEnvironment(values settings) []string {
-	return o.appendVariables(os.Environ(), values)
-}
-
-// appendVariables adds the node's settings to the variables of a pod.
-func (o *options) appendVariables(variables []string, values settings) []string {
 	// The value settings.service-cidr may name the Services of other sites.
-	serviceCIDRs := strings.Join(values.ServiceCIDRs, ",")
-	for _, variable := range variables {
-		if configured, isFound := strings.CutPrefix(variable, "RINGLET_SERVICE_CIDR="); isFound {
-			serviceCIDRs = strings.Trim(serviceCIDRs+","+configured, ",")
-		}
-	}
-	return append(variables,
+	serviceCIDRs := strings.Trim(strings.Join(values.ServiceCIDRs, ",")+","+os.Getenv("RINGLET_SERVICE_CIDR"), ",")
+	return append(os.Environ(),
 		"RINGLET_NAME="+o.nodeName, "RINGLET_SITE="+values.Site, "RINGLET_MACHINE_ID="+values.MachineID,
 		"RINGLET_CLUSTER_ID="+values.ClusterID, "RINGLET_JOIN="+strings.Join(values.Seeds, ","),
-		"RINGLET_LISTEN="+o.formatPeerEndpoint(o.hostIP), "RINGLET_METRICS_LISTEN="+net.JoinHostPort(o.hostIP.String(), o.metricsPort),
-		"RINGLET_DATA_DIR="+o.dataDirectory, "RINGLET_RUNTIME_DIR="+o.runtimeDirectory, "RINGLET_SERVICE_CIDR="+serviceCIDRs)
+		"RINGLET_LISTEN="+o.formatPeerEndpoint(o.hostIP),
+		"RINGLET_METRICS_LISTEN="+net.JoinHostPort(o.hostIP.String(), o.metricsPort),
+		"RINGLET_DATA_DIR="+o.dataDirectory, "RINGLET_RUNTIME_DIR="+o.runtimeDirectory,
+		"RINGLET_SERVICE_CIDR="+serviceCIDRs)
 }

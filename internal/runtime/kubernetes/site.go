@@ -8,112 +8,121 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
 )
-
-// Only the daemon knows whether it keeps its state, and with it the state's site. So
-// the agent passes the node's label, and saves the site that the daemon reports.
 
 const (
 	defaultSite = "default"
-	// uninitializedTaint is on a node until its cloud controller has added the zone label.
+	// uninitializedTaint is on a node until its cloud controller has added the zone label and the providerID.
 	uninitializedTaint = "node.cloudprovider.kubernetes.io/uninitialized"
 )
 
-// nodeReply is the result of a request for the pod's Node.
-type nodeReply struct {
-	self                   node
-	err                    error
-	arrivalTime, retryTime time.Time
+// siteLabel follows the label that names the node's site. Only the daemon knows whether it keeps its state, and with
+// it the state's site. So the agent passes the label, and saves the site that the daemon reports.
+//
+// In its methods, savedSite stands for an absent label.
+type siteLabel struct {
+	*environment
+	// site is "" while the label is unknown. daemonSite is its value when the last daemon started.
+	site, daemonSite string
+	retryTime        time.Time
+	// replies is nil unless the reply to sendRequest is outstanding.
+	replies chan nodeReply
 }
 
-// readNode returns the pod's Node, and updates a.labelSite.
-func (a *agent) readNode(ctx context.Context) (node, error) {
-	self, err := a.server.getNode(ctx)
+type nodeReply struct {
+	self        kubeapi.Node
+	err         error
+	arrivalTime time.Time
+}
+
+// readNode returns the pod's Node, and updates l.site.
+func (l *siteLabel) readNode(ctx context.Context, savedSite string) (kubeapi.Node, error) {
+	self, err := l.server.GetNode(ctx, l.options.nodeName)
 	if err != nil {
 		return self, err
 	}
-	a.nodeReplies = nil // That reply may be older.
-	return self, a.setLabel(self)
+	l.replies = nil // That reply may be older.
+	return self, l.applyNode(self, savedSite)
 }
 
-func (a *agent) setLabel(self node) error {
-	if slices.ContainsFunc(self.Spec.Taints, func(taint struct{ Key string }) bool { return taint.Key == uninitializedTaint }) {
+func (l *siteLabel) applyNode(self kubeapi.Node, savedSite string) error {
+	label := self.Metadata.Labels[l.options.siteLabel]
+	if slices.Contains(self.Spec.Taints, kubeapi.Taint{Key: uninitializedTaint}) {
 		// The cloud controller may need the pod network, so the agent waits only for a value that it lacks.
-		const advice = "if that controller needs the pod network, give it hostNetwork, or"
-		if a.options.site == "" && self.Metadata.Labels[a.options.siteLabel] == "" {
-			return fmt.Errorf("the cloud controller has not initialized the node, so its zone is unknown; %s set the value site", advice)
+		const format = "the cloud controller has not initialized the node, so its %s is unknown; " +
+			"if that controller needs the pod network, give it hostNetwork, or %s"
+		if l.options.site == "" && label == "" {
+			return fmt.Errorf(format, "zone", "set the value site")
 		}
-		if a.options.machineIDSource == "providerID" && self.Spec.ProviderID == "" {
-			return fmt.Errorf("the cloud controller has not initialized the node, so its providerID is unknown; %s change machineIDSource", advice)
+		if l.options.machineIDSource == "providerID" && self.Spec.ProviderID == "" {
+			return fmt.Errorf(format, "providerID", "change machineIDSource")
 		}
 	}
-	a.labelSite = cmp.Or(self.Metadata.Labels[a.options.siteLabel], a.settings.Site, defaultSite)
+	l.site = cmp.Or(label, savedSite, defaultSite)
 	return nil
 }
 
-// prepareSiteVariables precedes each start of a daemon. A node without a state may have been relabelled for its reset.
-func (a *agent) prepareSiteVariables(ctx context.Context) []string {
-	if a.options.site != "" {
+// prepareVariables precedes each start of a daemon. A node that lacksState may have been relabelled for its reset.
+func (l *siteLabel) prepareVariables(ctx context.Context, lacksState bool, savedSite string) []string {
+	if l.options.site != "" {
 		return nil
 	}
-	lacksState := a.joinedID != "" && !api.HasState(a.options.dataDirectory, a.options.runtimeDirectory)
 	if lacksState {
-		a.labelSite = ""
+		l.site = ""
 	}
-	if a.receiveLabel(); lacksState && a.labelSite == "" && a.requestLabel(ctx) {
-		a.waitForLabel()
+	l.receiveReply(0, savedSite)
+	if lacksState && l.site == "" {
+		if isSent := l.sendRequest(ctx); isSent {
+			l.receiveReply(shortRequestTimeout, savedSite)
+		}
 	}
-	a.daemonLabelSite = a.labelSite
-	return []string{api.SiteLabelVariable + "=" + a.labelSite}
+	l.daemonSite = l.site
+	return []string{api.SiteLabelVariable + "=" + l.site}
 }
 
-// hasOutdatedLabel reports whether the daemon has yet to join, and would join the site of an earlier label.
-func (a *agent) hasOutdatedLabel(status api.Status) bool {
-	return a.daemonLabelSite != "" && status.HostID == "" && a.labelSite != a.daemonLabelSite
+// isOutdated reports whether the daemon has yet to join, and would join the site of an earlier label.
+func (l *siteLabel) isOutdated(status api.Status) bool {
+	return l.daemonSite != "" && status.HostID == "" && l.site != l.daemonSite
 }
 
-// requestUnknownLabel follows each failure of a daemon, which may have needed the label.
-func (a *agent) requestUnknownLabel(ctx context.Context) {
-	if a.labelSite == "" {
-		a.requestLabel(ctx)
+// requestIfUnknown follows each failure of a daemon, which may have needed the label.
+func (l *siteLabel) requestIfUnknown(ctx context.Context) {
+	if l.site == "" {
+		l.sendRequest(ctx)
 	}
 }
 
-// requestLabel reads the Node in the background, because a daemon that has its state must restart without the API server.
-func (a *agent) requestLabel(ctx context.Context) (isSent bool) {
-	if a.options.site != "" || a.nodeReplies != nil || time.Now().Before(a.labelRetryTime) {
+// sendRequest reads the Node in the background, because a daemon that has its state must restart without the API server.
+func (l *siteLabel) sendRequest(ctx context.Context) (isSent bool) {
+	if l.options.site != "" || l.replies != nil || time.Now().Before(l.retryTime) {
 		return false
 	}
-	server, replies := *a.server, make(chan nodeReply, 1)
-	a.nodeReplies = replies
+	replies := make(chan nodeReply, 1)
+	l.replies = replies
 	go func() {
-		self, err := server.getNode(ctx)
-		replies <- nodeReply{self, err, time.Now(), server.retryTime}
+		self, err := l.server.GetNode(ctx, l.options.nodeName)
+		replies <- nodeReply{self, err, time.Now()}
 	}()
 	return true
 }
 
-// receiveLabel applies the reply to requestLabel, if it has arrived and is recent.
-func (a *agent) receiveLabel() {
-	if len(a.nodeReplies) > 0 {
-		a.waitForLabel()
+// receiveReply waits up to timeout for the reply to sendRequest, and applies it if it is recent.
+func (l *siteLabel) receiveReply(timeout time.Duration, savedSite string) {
+	if len(l.replies) > 0 {
+		timeout = shortRequestTimeout // An expired timer would compete with the reply.
 	}
-}
-
-// waitForLabel is receiveLabel, but waits up to startupDiscoveryTimeout.
-func (a *agent) waitForLabel() {
 	select {
-	case reply := <-a.nodeReplies:
-		if a.nodeReplies = nil; time.Since(reply.arrivalTime) > maxDiscoveryInterval {
+	case reply := <-l.replies:
+		l.replies = nil
+		if time.Since(reply.arrivalTime) > kubeapi.MaxInterval {
 			return
 		}
 		if reply.err == nil {
-			reply.err = a.setLabel(reply.self)
+			reply.err = l.applyNode(reply.self, savedSite)
 		}
-		if a.logWarning(reply.err); reply.retryTime.After(a.server.retryTime) {
-			a.server.retryTime = reply.retryTime
-		}
-		a.labelRetryTime = time.Now().Add(a.drawDiscoveryDelay())
-	case <-time.After(startupDiscoveryTimeout):
+		l.logWarning(reply.err)
+		l.retryTime = time.Now().Add(l.backoff.DrawDelay())
+	case <-time.After(timeout):
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -78,15 +79,15 @@ func TestWaitingFallbackFollowsTheLabelOfItsNode(t *testing.T) {
 func TestRestartOfADaemonDoesNotWaitForAHungAPIServer(t *testing.T) {
 	t.Parallel()
 	fake := newFakeAPIServer()
-	local := newAgent(t, fake)
+	local := newIdleAgent(t, fake)
 	fake.isHung.Store(true)
 	// The record's mount is outdated, and an earlier attempt to read the label has failed.
-	local.settings.ClusterID, local.recordedID, local.labelRetryTime = otherClusterID, otherClusterID, time.Now()
-	local.server.client.Timeout = 0
+	local.settings.ClusterID, local.record.recordedID, local.label.retryTime = otherClusterID, otherClusterID, time.Now()
+	local.server.HTTP.Timeout = 0
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	local.refreshAfterFailure(ctx)
-	local.prepareSiteVariables(ctx)
+	local.label.prepareVariables(ctx, false, "")
 	require.NoError(t, ctx.Err())
 }
 
@@ -161,8 +162,8 @@ func TestAdoptedStateKeepsItsSiteOnARelabelledNode(t *testing.T) {
 	node.fake.relabelNode("b", false)
 	running := node.startPod(podSpec{configure: setRevision("1")})
 	require.Equal(t, "b", node.readFirstSite(running))
-	require.Eventually(t, func() bool { return running.options.loadSettings().Site == "b" }, time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return running.options.readSettings().Site == "b" }, time.Minute, supervisor.TickInterval)
 	node.runOffline(running, "adopt-state")
 	running.waitUntilReady(t).waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, "a", status.Site) })
-	require.Equal(t, "a", running.options.loadSettings().Site)
+	require.Equal(t, "a", running.options.readSettings().Site)
 }

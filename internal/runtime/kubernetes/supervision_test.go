@@ -12,50 +12,30 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
-func newStatus(state, storageError string, neighborCount int) (status api.Status) {
-	status.State, status.StorageError, status.NeighborCount = state, storageError, neighborCount
-	return status
-}
-
-func TestOnlyALossOfServiceOrOfAllPeersIsARegression(t *testing.T) {
-	connected, alone := newStatus("serving", "", 1), newStatus("serving", "", 0)
-	waiting, failing := newStatus("waiting", "", 1), newStatus("serving", "disk full", 1)
-	for _, pair := range [][2]api.Status{{waiting, {}}, {connected, waiting}, {connected, failing}, {connected, alone}} {
-		require.Error(t, findRegression(pair[0], pair[1]), "%+v", pair)
-	}
-	for _, pair := range [][2]api.Status{{}, {alone, alone}, {waiting, alone}, {failing, waiting}, {newStatus("serving", "", 5), connected}} {
-		require.NoError(t, findRegression(pair[0], pair[1]), "%+v", pair)
-	}
-}
-
 func TestUnresponsiveDaemonFailsOnlyAfterItsTimeout(t *testing.T) {
-	local := newAgent(t, newFakeAPIServer())
+	local := newIdleAgent(t, newFakeAPIServer())
 	local.client, local.options.readyFile = client.New(t.TempDir()), filepath.Join(t.TempDir(), "ready")
-	require.NoError(t, local.options.setReadiness(true))
-	unexpired, expired := time.Now().Add(time.Hour), time.Now().Add(-2*livenessTimeout)
+	require.NoError(t, local.setReadiness(true))
+	unexpired, expired := time.Now().Add(time.Hour), time.Now().Add(-2*supervisor.LivenessTimeout)
 
-	local.previousStatus = newStatus("serving", "", 1)
-	require.NoError(t, local.checkDaemon(t.Context(), &supervision{startTime: unexpired}))
-	require.ErrorContains(t, local.checkDaemon(t.Context(), &supervision{startTime: expired}), "does not answer")
+	checkSilentDaemon := func(state supervisor.Daemon) error { return local.checkDaemon(t.Context(), &daemon{Daemon: state}) }
 
-	local.previousStatus = api.Status{}
-	require.NoError(t, local.checkDaemon(t.Context(), &supervision{answerTime: unexpired}))
+	local.pod.PreviousStatus.State, local.pod.PreviousStatus.NeighborCount = "serving", 1
+	require.NoError(t, checkSilentDaemon(supervisor.Daemon{StartTime: unexpired}))
+	require.ErrorContains(t, checkSilentDaemon(supervisor.Daemon{StartTime: expired}), "does not answer")
+
+	local.pod.PreviousStatus = api.Status{}
+	require.NoError(t, checkSilentDaemon(supervisor.Daemon{AnswerTime: unexpired}))
 	require.FileExists(t, local.options.readyFile)
-	require.ErrorContains(t, local.checkDaemon(t.Context(), &supervision{answerTime: expired}), "no answer for")
+	require.ErrorContains(t, checkSilentDaemon(supervisor.Daemon{AnswerTime: expired}), "no answer for")
 	require.NoFileExists(t, local.options.readyFile)
 }
 
-func TestUpgradeRetryDelayDoublesUpToAnHour(t *testing.T) {
-	local := newAgent(t, newFakeAPIServer())
-	for _, seconds := range []int{30, 60, 120, 240, 480, 960, 1920, 3600, 3600} {
-		require.Equal(t, time.Duration(seconds)*time.Second, local.recordFailedUpgrade(os.ErrInvalid))
-	}
-}
-
 func TestOnlyANewNonemptySecretReplacesTheKeys(t *testing.T) {
-	local := newAgentWithoutKey(t, newFakeAPIServer())
+	local := newIdleAgent(t, newFakeAPIServer())
 	local.options.keyFile = filepath.Join(t.TempDir(), "key")
 	previous, next := strings.Repeat("01", 32), strings.Repeat("02", 32)
 	for _, step := range []struct {
@@ -63,30 +43,17 @@ func TestOnlyANewNonemptySecretReplacesTheKeys(t *testing.T) {
 		isChanged         bool
 	}{{previous, previous, true}, {previous, previous, false}, {"", previous, false}, {"malformed", previous, false}, {next, next, true}} {
 		require.NoError(t, os.WriteFile(local.options.keyFile, []byte(step.mounted), 0o600))
-		require.Equal(t, step.isChanged, local.copyMountedKeys())
-		require.Equal(t, step.expected, string(local.keys.contents))
-	}
-}
-
-func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
-	for plugins, expected := range map[string]string{
-		``: "one or more objects", `null`: "one or more objects", `{"type": 1}`: "cannot unmarshal",
-		`{"type": "ringlet-veth", "ipam": {"type": "dhcp"}}`:               `"dhcp"`,
-		`{"type": "ringlet-veth", "capabilities": {"portMappings": true}}`: `"portmap"`,
-		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
-	} {
-		values := options{networkConfigFile: "10-pods.conflist", networkConfig: `{"plugins": [` + plugins + "]}", pluginDirectory: t.TempDir()}
-		local := agent{options: &values, directories: &nodeDirectories{}}
-		require.ErrorContains(t, local.checkPluginVersions(t.Context()), expected)
+		require.Equal(t, step.isChanged, local.keys.copyMountedKeys())
+		require.Equal(t, step.expected, string(local.keys.file.Contents))
 	}
 }
 
 func TestSavedSettingsApplyWithoutTheAPIServerButValuesOverrideThem(t *testing.T) {
 	fake := newFakeAPIServer()
 	fake.retryAfter = "0"
-	local := newAgent(t, fake)
+	local := newIdleAgent(t, fake)
 	require.Error(t, local.prepareSettings(t.Context()))
-	require.NoError(t, local.options.saveSettings(settings{Site: "saved", ClusterID: "1"}))
+	require.NoError(t, local.options.writeSettings(settings{Site: "saved", ClusterID: "1"}))
 	require.NoError(t, local.prepareSettings(t.Context()))
 	require.Equal(t, settings{Site: "saved", ClusterID: "1"}, local.settings)
 	local.options.site, local.options.clusterID = "configured", "2"
@@ -123,7 +90,7 @@ func TestAnotherAllocatorNeverServesTheNode(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(`{"plugins": [{"type": "bridge", "ipam": {"type": "host-local"}}]}`), 0o600))
 	}
 	waitForFile := func(path string, isExpected bool) {
-		require.Eventually(t, func() bool { _, err := os.Stat(path); return (err == nil) == isExpected }, time.Minute, tickInterval, path)
+		require.Eventually(t, func() bool { _, err := os.Stat(path); return (err == nil) == isExpected }, time.Minute, supervisor.TickInterval, path)
 	}
 	writeConfig(earlier)
 	writeConfig(later)

@@ -1,124 +1,199 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/kubernetes/rollout"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 const (
-	// upgradeTimeout is how soon a daemon must work as well as the one that it replaces.
-	upgradeTimeout = 6 * time.Second
 	// successorTimeout leaves a successor the time to return the lock by itself.
-	successorTimeout = upgradeTimeout + 2*checkInterval
+	successorTimeout = rollout.UpgradeTimeout + 2*supervisor.CheckInterval
 	// restartDelay follows an early failure of the daemon. Another pod may take the lock meanwhile.
-	restartDelay = 4 * tickInterval
-	// The delay between attempts to replace another pod doubles between these limits.
-	// The minimum exceeds the time that the readiness probe needs to notice a failure.
-	minUpgradeRetryDelay = 30 * time.Second
-	maxUpgradeRetryDelay = time.Hour
+	restartDelay = 4 * supervisor.TickInterval
+	// fallbackDelay exceeds restartDelay, during which a previous pod that still runs does not hold the lock.
+	fallbackDelay = restartDelay + supervisor.CheckInterval
 )
 
-// acquireLock returns once this pod has the lock, or ctx has ended. It stops another
-// pod's daemon, or proceeds to replace a network configuration, only after a dry run.
-func (a *agent) acquireLock(ctx context.Context) {
-	if !a.options.getNetworkConfig().ReplacesOtherFile() && a.lock.tryAcquire() {
-		return
+// acquireLock is stateAcquiringLock. Stopping another pod's daemon, or replacing its files, needs a check.
+func (a *agent) acquireLock(context.Context) (state, error) {
+	if !a.options.getNetworkConfig().ReplacesOtherFile() && a.lock.TryAcquire() {
+		return stateHolding, nil
 	}
-	a.replaceDaemon(ctx)
+	return stateCheckingUpgrade, nil
 }
 
-// replaceDaemon repeats checkUpgrade until it passes, and then takes the lock. It also returns once hasOutdatedNode is true.
-func (a *agent) replaceDaemon(ctx context.Context) {
-	defer a.stopFallback()
-	for ctx.Err() == nil && !a.hasOutdatedNode() {
-		err := a.checkUpgrade(ctx)
-		if err == nil {
-			a.previousStatus, _ = a.getStatus(ctx) // It is zero if no daemon answers.
-			a.stopFallback()
-			err = a.lock.takeOver(ctx, livenessTimeout)
-		}
-		if err == nil {
-			return
-		}
-		a.serveFallback(ctx, a.recordFailedUpgrade(err))
+// attemptUpgrade is stateCheckingUpgrade.
+func (a *agent) attemptUpgrade(ctx context.Context) (state, error) {
+	if outdated := a.findOutdatedState(); outdated != "" {
+		return outdated, nil
 	}
+	err := a.checkUpgrade(ctx)
+	if err == nil {
+		a.pod.PreviousStatus, _ = supervisor.GetStatus(ctx, a.client) // It is zero if no daemon answers.
+		a.stopFallback()
+		err = a.lock.TakeOver(ctx, supervisor.LivenessTimeout)
+	}
+	if err != nil {
+		a.pod.RecordFailure(err)
+		return stateHalted, nil
+	}
+	return stateHolding, nil
 }
 
-// yieldToSuccessor returns once this pod has the lock again, or ctx has ended. It requests the
-// lock if no daemon answers, since a hung successor does not release it.
-//
-// A ready pod stays ready. Otherwise the DaemonSet controller would delete it and continue the rollout.
-// A pod that was never ready may have yielded to its predecessor, which ends only after this pod is ready, so it retries.
-func (a *agent) yieldToSuccessor(ctx context.Context) {
+// checkUpgrade finds the bad values and releases that it can without stopping the running daemon.
+func (a *agent) checkUpgrade(ctx context.Context) error {
+	status, err := supervisor.GetStatus(ctx, a.client)
+	if err == nil {
+		// The saved settings would hide a wrong apiServer until a new node has to join.
+		found, err := a.discoverSettings(ctx, "")
+		if err != nil {
+			return fmt.Errorf("an upgrade needs the API server; check apiServer: %w", err)
+		}
+		a.setSettings(found.settings)
+	}
+	a.keys.copyMountedKeys()
+	running := rollout.RunningDaemon{Status: status, Client: a.client, IsOwnFallback: a.daemon.Load() != nil}
+	if err := a.pod.CheckKeys(ctx, a.keys.keys, running); err != nil {
+		return err
+	}
+	config := a.options.getNetworkConfig()
+	if err := config.CheckRuntimeSupport(a.settings.Runtime); err != nil {
+		return err
+	}
+	if err := config.CheckNodePlugins(ctx, a.settings.Runtime, a.mounts, a.options.pluginDirectory); err != nil {
+		return err
+	}
+	calls, _, _ := config.ListPluginCalls(a.settings.Runtime) // CheckNodePlugins has returned its error.
+	_, runOnNode := a.mounts.Locate(a.options.pluginDirectory)
+	return a.pod.PerformDryRun(ctx, rollout.DryRun{
+		Timeout: a.options.dryRunTimeout, NewRingletCommand: a.newRingletCommand, RunningStatus: status,
+		ExecutableDirectory: a.options.executableDirectory, PluginCalls: calls, RunOnNode: runOnNode,
+	})
+}
+
+// yieldToSuccessor is stateYielded. A ready pod stays ready, or else the DaemonSet controller would delete it and
+// continue the rollout. A pod that was never ready retries its upgrade, since its predecessor may have taken the lock.
+func (a *agent) yieldToSuccessor(ctx context.Context) (state, error) {
 	a.logger.Info("another pod or command has taken over")
-	for answerTime := time.Now(); !a.lock.yieldLock(ctx, checkInterval) && ctx.Err() == nil; {
-		if _, err := a.getStatus(ctx); err == nil && !a.hasBeenReady {
-			a.retryUpgrade(ctx, errors.New("another pod took over before this one was ready"))
-			return
-		} else if err == nil || api.HasLeft(a.options.dataDirectory, a.options.runtimeDirectory) {
+	for answerTime := time.Now(); !a.lock.Yield(ctx, supervisor.CheckInterval) && ctx.Err() == nil; {
+		switch _, err := supervisor.GetStatus(ctx, a.client); {
+		case err == nil && !a.pod.HasBeenReady:
+			a.pod.RecordFailure(errors.New("another pod took over before this one was ready"))
+			return stateDeferring, nil
+		case err == nil || a.hasLeft():
 			answerTime = time.Now()
-		} else if time.Since(answerTime) > successorTimeout && a.lock.takeOver(ctx, checkInterval) == nil {
-			a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())
-			return
+		case time.Since(answerTime) > successorTimeout:
+			if err := a.lock.TakeOver(ctx, supervisor.CheckInterval); err == nil {
+				a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())
+				return stateHolding, nil
+			}
+		}
+	}
+	return stateHolding, nil
+}
+
+// deferToOtherPod is stateDeferring. It leaves the lock to another pod until the next attempt is due.
+func (a *agent) deferToOtherPod(ctx context.Context) (state, error) {
+	if a.lock.Yield(ctx, a.pod.RetryDelay) {
+		return stateHolding, nil
+	}
+	return stateAcquiringLock, nil
+}
+
+// loadFallback returns nil unless the daemon of another revision may run.
+func (a *agent) loadFallback() *rollout.Revision {
+	saved := a.pod.LoadRevision()
+	if saved.Variables == nil || saved.Revision == a.pod.Revision ||
+		a.record.isForeignCluster(a.record.joinedID) || a.record.isForeignCluster(saved.GetClusterID()) {
+		return nil
+	}
+	return &saved
+}
+
+// serveFallback is stateHalted, which lasts until the next attempt is due. It runs the fallback if no daemon has
+// answered for fallbackDelay after the lock's release, and no other process has or requests the lock.
+//
+// A deleted pod that was never ready makes no further attempt, since that would interrupt its successor.
+func (a *agent) serveFallback(ctx context.Context) (state, error) {
+	answerTime, end := time.Now(), time.Now().Add(a.pod.RetryDelay)
+	awaitsRelease := true
+	for time.Now().Before(end) || (a.isDeleted.Load() && !a.pod.HasBeenReady) {
+		supervisor.SleepFor(ctx, supervisor.TickInterval)
+		if outdated := a.findOutdatedState(); outdated != "" || ctx.Err() != nil {
+			return outdated, nil
+		}
+		running := a.daemon.Load()
+		status, err := supervisor.GetStatus(ctx, a.client)
+		if err == nil {
+			answerTime = time.Now()
+		}
+		awaitsRelease = running == nil && (awaitsRelease || err == nil)
+		switch revision := a.loadFallback(); {
+		case running == nil && a.hasLeft():
+			a.withdrawDepartedNode()
+		case revision == nil || a.lock.IsRequested():
+			a.stopFallback()
+		case running != nil:
+			a.checkFallback(ctx, running, status)
+		case awaitsRelease:
+			// The previous pod's restartDelay begins at its daemon's exit, which can be long after the last answer.
+			answerTime, awaitsRelease = time.Now(), !a.lock.TryAcquire()
+			a.lock.Release()
+		case time.Since(answerTime) > fallbackDelay:
+			a.tryStartFallback(ctx, revision)
+		}
+	}
+	return stateCheckingUpgrade, nil
+}
+
+// tryStartFallback prefers the executable that the previous pod has installed on the node.
+func (a *agent) tryStartFallback(ctx context.Context, revision *rollout.Revision) {
+	if !a.lock.TryAcquire() {
+		return
+	}
+	a.logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
+	directory := cmp.Or(a.options.commandDirectory, a.options.executableDirectory)
+	if err := a.startDaemon(ctx, directory, revision.FormatEnvironment()); err != nil {
+		a.logWarning(err)
+		a.lock.Release()
+		supervisor.SleepFor(ctx, restartDelay)
+		return
+	}
+	a.logWarning(a.pod.SetFallbackMarker(true))
+	a.pod.ProvidesFallback.Store(true)
+}
+
+// checkFallback stops a fallback that must restart. status is zero if it does not answer.
+func (a *agent) checkFallback(ctx context.Context, running *daemon, status api.Status) {
+	if running.HasExited() {
+		a.stopFallback()
+		a.label.requestIfUnknown(ctx)
+		supervisor.SleepFor(ctx, restartDelay)
+		return
+	}
+	a.keys.reloadKeys(running.Process)
+	if status.State != "" && status.HostID == "" {
+		a.label.sendRequest(ctx)
+		a.label.receiveReply(0, a.settings.Site)
+		if a.label.isOutdated(status) {
+			a.label.retryTime = time.Time{}
+			a.stopFallback()
 		}
 	}
 }
 
-// findRegression returns an error if a daemon works less well than its predecessor did.
-// The status of a daemon that does not answer is zero.
-func findRegression(previous, current api.Status) error {
-	switch {
-	case previous.State != "" && current.State == "":
-		return errors.New("the daemon does not answer")
-	case isServing(previous) && !isServing(current):
-		return fmt.Errorf("the previous daemon served, but this one does not: %s %s", current.Explanation, current.StorageError)
-	case isServing(previous) && previous.NeighborCount > 0 && current.NeighborCount == 0:
-		return errors.New("the previous daemon reached its peers, but this one reaches none; check keySecret and peerPort")
-	case isServing(previous) && previous.NeighborCount > 0 && previous.Endpoint != current.Endpoint && current.Counters["overlay.dials_received"] == 0:
-		return fmt.Errorf("no peer has reached the new endpoint %s; check peerPort and the firewall", current.Endpoint)
+// stopFallback also releases the lock, if the fallback runs.
+func (a *agent) stopFallback() {
+	if a.daemon.Load() != nil {
+		a.stopDaemon()
+		a.logWarning(a.pod.SetFallbackMarker(false))
+		a.lock.Release()
 	}
-	return nil
-}
-
-// handleDaemonFailure returns once this pod may start the daemon again. If the daemon
-// failed early, the previous pod gets the lock back, provided that it still runs.
-func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime time.Duration) {
-	a.previousStatus = api.Status{}
-	a.logger.Error("the daemon has failed", "error", cause)
-	a.logWarning(a.options.setReadiness(false))
-	defer a.refreshAfterFailure(ctx)
-	if uptime > livenessTimeout && time.Now().After(a.readyTime) {
-		return
-	}
-	a.lock.releaseLock()
-	if !a.hasBeenReady && a.loadFallbackVariables() != nil {
-		delay := a.recordFailedUpgrade(cause)
-		sleepFor(ctx, restartDelay)
-		a.serveFallback(ctx, delay)
-		a.replaceDaemon(ctx)
-		return
-	}
-	if !sleepFor(ctx, restartDelay) || a.lock.tryAcquire() {
-		return
-	}
-	a.retryUpgrade(ctx, cause)
-}
-
-// retryUpgrade leaves the lock to another pod until the next attempt is due, and ends like acquireLock.
-func (a *agent) retryUpgrade(ctx context.Context, cause error) {
-	if !a.lock.yieldLock(ctx, a.recordFailedUpgrade(cause)) {
-		a.acquireLock(ctx)
-	}
-}
-
-// recordFailedUpgrade returns the delay before the next attempt.
-func (a *agent) recordFailedUpgrade(cause error) time.Duration {
-	a.upgradeRetryDelay = min(max(2*a.upgradeRetryDelay, minUpgradeRetryDelay), maxUpgradeRetryDelay)
-	a.logger.Error("the upgrade of this node has failed, so this pod stays unready and the rollout halts; correct the values, or run `helm rollback`",
-		"error", cause, "retry_delay", a.upgradeRetryDelay.String())
-	return a.upgradeRetryDelay
 }

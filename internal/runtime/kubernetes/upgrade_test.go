@@ -17,7 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/cniconfig"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -61,7 +64,7 @@ func newTestNode(t *testing.T, fake *fakeAPIServer, number int, executableDirect
 
 func (n *testNode) startPod(spec podSpec) *testPod {
 	directory := n.t.TempDir()
-	for _, name := range append([]string{"ringlet"}, pluginNames...) {
+	for _, name := range append([]string{"ringlet"}, cniconfig.PluginNames...) {
 		script := spec.pluginScript
 		if name == "ringlet" {
 			script = "export RINGLET_SCAN=off RINGLET_CIDR=${RINGLET_CIDR:-198.51.100.0/24}\n" + spec.ringletScript
@@ -71,10 +74,10 @@ func (n *testNode) startPod(spec podSpec) *testPod {
 		write.Stdin = strings.NewReader(fmt.Sprintf("#!/bin/sh\n%s\nexec '%s/%s' \"$@\" 2>>'%s/log'\n", script, n.executableDirectory, name, directory))
 		require.NoError(n.t, write.Run())
 	}
-	pod := &testPod{agent: newAgent(n.t, n.fake), logPath: directory + "/log"}
+	pod := &testPod{logPath: directory + "/log"}
 	log, err := os.OpenFile(pod.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	require.NoError(n.t, err)
-	values := pod.options
+	values, server := newOptions(n.t, n.fake)
 	values.hostIP, values.executableDirectory, values.readyFile = n.address, directory, directory+"/ready"
 	values.dataDirectory, values.runtimeDirectory, values.pluginDirectory = n.directory+"/data", n.directory+"/run", n.directory+"/plugins"
 	values.networkConfigFile, values.networkConfig = n.directory+"/10-ringlet.conflist", strings.Replace(validNetworkConfig, "RUNTIME_DIRECTORY", values.runtimeDirectory, 1)
@@ -82,7 +85,7 @@ func (n *testNode) startPod(spec podSpec) *testPod {
 	if spec.configure != nil {
 		spec.configure(values)
 	}
-	pod.logger, pod.client = slog.New(slog.NewTextHandler(log, nil)), client.New(values.runtimeDirectory)
+	pod.agent = createAgent(n.t, values, server, slog.NewTextHandler(log, nil))
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -98,6 +101,10 @@ func (n *testNode) startPod(spec podSpec) *testPod {
 		_ = log.Close()
 	})
 	return pod
+}
+
+func (p *testPod) getStatus(ctx context.Context) (api.Status, error) {
+	return supervisor.GetStatus(ctx, p.client)
 }
 
 func readFile(path string) string {
@@ -203,12 +210,12 @@ func TestThePreviousPodTakesTheLockBackIfNoDaemonAnswers(t *testing.T) {
 	t.Parallel()
 	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
 	previous := node.startPod(podSpec{}).waitUntilReady(t)
-	successor, err := openDaemonLock(previous.options.runtimeDirectory)
+	successor, err := supervisor.OpenLock(previous.options.runtimeDirectory)
 	require.NoError(t, err)
 	defer successor.Close()
-	require.NoError(t, successor.takeOver(t.Context(), time.Minute))
-	require.Eventually(t, successor.isRequested, time.Minute, tickInterval)
-	successor.releaseLock()
+	require.NoError(t, successor.TakeOver(t.Context(), time.Minute))
+	require.Eventually(t, successor.IsRequested, time.Minute, supervisor.TickInterval)
+	successor.Release()
 	node.waitForAllocation()
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -94,7 +95,7 @@ func TestWrongKeyStaysRefusedAfterThePreviousDaemonEnds(t *testing.T) {
 	pods[0].stop()
 	next.waitForLog(t, "no previous pod runs")
 	refusalCount := strings.Count(readFile(next.logPath), "do not match")
-	require.Eventually(t, func() bool { return strings.Count(readFile(next.logPath), "do not match") > refusalCount }, 2*time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return strings.Count(readFile(next.logPath), "do not match") > refusalCount }, 2*time.Minute, supervisor.TickInterval)
 	require.NoFileExists(t, next.options.readyFile)
 }
 
@@ -109,7 +110,7 @@ func TestDeletedPodFollowsAKeyRotationAfterAChangeOfKeySecret(t *testing.T) {
 	t.Parallel()
 	deleted, fingerprint := addKeyBesideDeletedPod(t, true)
 	hasLogged := func(text string) bool { return strings.Contains(readFile(deleted.logPath), text) }
-	require.Eventually(t, func() bool { return hasLogged(fingerprint) || hasLogged("would miss a key rotation") }, 2*time.Minute, tickInterval)
+	require.Eventually(t, func() bool { return hasLogged(fingerprint) || hasLogged("would miss a key rotation") }, 2*time.Minute, supervisor.TickInterval)
 	var violation error
 	if !hasLogged(fingerprint) {
 		violation = fmt.Errorf("the daemon lacks the key %s", fingerprint)

@@ -79,7 +79,9 @@ func (c Config) RecordInstallation() error {
 }
 
 // WasInstalled reports whether an agent has ever called RecordInstallation on this node.
-func (c Config) WasInstalled() bool { return nodefs.LoadJSON[installedFile](c.getRecordPath()).Path != "" }
+func (c Config) WasInstalled() bool {
+	return nodefs.LoadJSON[installedFile](c.getRecordPath()).Path != ""
+}
 
 // Remove makes the node unready, so that it gets no more pods.
 func (c Config) Remove() error {

@@ -59,3 +59,17 @@ func InstallExecutable(sourcePath, directory string) error {
 	}
 	return target.CloseAtomicallyReplace()
 }
+
+// SetMarker creates or removes an empty file at path.
+func SetMarker(path string, isSet bool) error {
+	if isSet {
+		return os.WriteFile(path, nil, 0o600)
+	}
+	return os.RemoveAll(path)
+}
+
+// HasMarker reports whether a file exists at path.
+func HasMarker(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -1,4 +1,4 @@
-package kubernetes
+package rollout
 
 import (
 	"bytes"
@@ -13,11 +13,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/sysctl"
+	"ringlet/internal/runtime/kubernetes/cniconfig"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 // dryRunVariables make a daemon a cluster of its own. Its block is one for documentation,
@@ -30,64 +33,63 @@ var dryRunVariables = []string{
 
 const dryRunIPv6Prefix = "2001:db8:ffff::/64"
 
-// performDryRun founds a temporary cluster with this pod's executables and settings, and
-// attaches a container with its network configuration. It runs in new network and
+// DryRun has a pod's executables, settings and network configuration.
+type DryRun struct {
+	Timeout time.Duration
+	// NewRingletCommand returns a call of ringlet with the daemon's settings.
+	NewRingletCommand   func(ctx context.Context, arguments ...string) *exec.Cmd
+	ExecutableDirectory string
+	PluginCalls         []cniconfig.PluginCall
+	// RunOnNode makes a call in the node's mount namespace.
+	RunOnNode func(call func() error) error
+	// RunningStatus is that of the node's daemon, or zero.
+	RunningStatus api.Status
+}
+
+// PerformDryRun founds a temporary cluster, and attaches a container to it. It runs in new network and
 // mount namespaces, so it affects neither the node nor the daemon that runs there.
-// running is the status of that daemon, or zero.
-func (a *agent) performDryRun(ctx context.Context, running api.Status) error {
-	ctx, cancel := context.WithTimeout(ctx, a.options.dryRunTimeout)
+func (p *Pod) PerformDryRun(ctx context.Context, run DryRun) error {
+	ctx, cancel := context.WithTimeout(ctx, run.Timeout)
 	defer cancel()
 	result := make(chan error)
 	go func() {
 		// The thread stays locked, so it ends with this goroutine, and its namespaces with it.
 		runtime.LockOSThread()
-		result <- a.performDryRunOnThread(ctx, running)
+		result <- p.performDryRunOnThread(ctx, run)
 	}()
 	if err := <-result; err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("dry run: timeout after %s: %w", a.options.dryRunTimeout, err)
+		return fmt.Errorf("dry run: timeout after %s: %w", run.Timeout, err)
 	} else if err != nil {
 		return fmt.Errorf("dry run: %w", err)
 	}
 	return nil
 }
 
-func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) error {
-	calls, _, err := a.options.listPluginCalls()
-	if err != nil {
-		return err
-	}
-	containerNamespace, err := isolateThread(a.options.dataDirectory, a.options.runtimeDirectory)
+func (p *Pod) performDryRunOnThread(ctx context.Context, run DryRun) error {
+	containerNamespace, err := isolateThread(p.DataDirectory, p.RuntimeDirectory)
 	if err != nil {
 		return fmt.Errorf("create the namespaces: %w", err)
 	}
 	defer containerNamespace.Close()
-	command := a.newRingletCommand(ctx, "daemon")
+	command := run.NewRingletCommand(ctx, "daemon")
 	command.Env = append(command.Env, dryRunVariables...)
-	daemon, err := startProcess(command)
+	daemon, err := supervisor.StartProcess(command)
 	if err != nil {
 		return err
 	}
 	defer daemon.Stop()
-	if err := a.foundTemporaryCluster(ctx, daemon); err != nil {
+	if err := run.foundCluster(ctx, daemon); err != nil {
 		return err
 	}
-	mayHaveIPv6 := running.State == "" || slices.ContainsFunc(running.AddedCIDRs, func(prefix netip.Prefix) bool { return prefix.Addr().Is6() })
-	if mayHaveIPv6 && sysctl.IsIPv6Enabled() {
-		if err := runToCompletion(a.newRingletCommand(ctx, "block", "enable-ipv6", dryRunIPv6Prefix)); err != nil {
-			return err
-		}
-	}
-	for _, call := range calls {
-		config, err := a.copyResolvConf(call.config)
+	for _, call := range run.PluginCalls {
+		config, err := run.copyResolvConf(call.Config, filepath.Join(p.RuntimeDirectory, "resolv.conf"))
 		if err != nil {
 			return fmt.Errorf("resolvConf of cni.config: %w", err)
 		}
 		for _, operation := range []string{"ADD", "DEL"} {
-			plugin := exec.CommandContext(ctx, filepath.Join(a.options.executableDirectory, call.executable))
-			plugin.Stdin = bytes.NewReader(config)
-			plugin.Env = append(os.Environ(), "CNI_COMMAND="+operation, "CNI_CONTAINERID=dry-run", "CNI_IFNAME=eth0",
-				"CNI_NETNS="+formatDescriptorPath(containerNamespace), "CNI_PATH="+a.options.executableDirectory)
-			if err := runToCompletion(plugin); err != nil {
+			plugin := call.NewCommand(ctx, run.ExecutableDirectory, operation, config)
+			plugin.Env = append(plugin.Env, "CNI_NETNS="+supervisor.FormatDescriptorPath(containerNamespace))
+			if err := supervisor.RunToCompletion(plugin); err != nil {
 				return fmt.Errorf("%s with the network configuration: %w", operation, err)
 			}
 		}
@@ -95,38 +97,45 @@ func (a *agent) performDryRunOnThread(ctx context.Context, running api.Status) e
 	return nil
 }
 
-// copyResolvConf follows isolateThread. It returns config with a copy of the node's file resolvConf, which the pod lacks.
-func (a *agent) copyResolvConf(config []byte) ([]byte, error) {
+// foundCluster gives daemon a cluster, which has IPv6 unless the node's cluster is known to lack it.
+func (r DryRun) foundCluster(ctx context.Context, daemon *supervisor.Process) error {
+	for {
+		err := supervisor.RunToCompletion(r.NewRingletCommand(ctx, "init", "--standalone", "--without-token"))
+		if err == nil {
+			break
+		}
+		if !supervisor.SleepFor(ctx, supervisor.TickInterval) {
+			return err
+		}
+		if daemon.HasExited() {
+			return cmp.Or(daemon.Err, err)
+		}
+	}
+	isIPv6 := func(prefix netip.Prefix) bool { return prefix.Addr().Is6() }
+	if (r.RunningStatus.State == "" || slices.ContainsFunc(r.RunningStatus.AddedCIDRs, isIPv6)) && sysctl.IsIPv6Enabled() {
+		return supervisor.RunToCompletion(r.NewRingletCommand(ctx, "block", "enable-ipv6", dryRunIPv6Prefix))
+	}
+	return nil
+}
+
+// copyResolvConf copies the node's file resolvConf, which the pod lacks, to copyPath, and returns config with that path.
+func (r DryRun) copyResolvConf(config []byte, copyPath string) ([]byte, error) {
 	var fields struct {
 		ResolvConf string
 		IPAM       struct{ ResolvConf string }
 	}
 	_ = json.Unmarshal(config, &fields) // The plugin reports a wrong type.
-	nodePath, copyPath := cmp.Or(fields.IPAM.ResolvConf, fields.ResolvConf), filepath.Join(a.options.runtimeDirectory, "resolv.conf")
+	nodePath := cmp.Or(fields.IPAM.ResolvConf, fields.ResolvConf)
 	if nodePath == "" {
 		return config, nil
 	}
 	var contents []byte
-	_, runOnNode := a.locateNodePlugins()
-	if err := runOnNode(func() (err error) {
+	err := r.RunOnNode(func() (err error) {
 		contents, err = os.ReadFile(nodePath)
 		return err
-	}); err != nil {
-		return nil, err
-	}
-	return bytes.ReplaceAll(config, fmt.Appendf(nil, "%q", nodePath), fmt.Appendf(nil, "%q", copyPath)), os.WriteFile(copyPath, contents, 0o600)
-}
-
-func (a *agent) foundTemporaryCluster(ctx context.Context, daemon *process) error {
-	for {
-		err := runToCompletion(a.newRingletCommand(ctx, "init", "--standalone", "--without-token"))
-		if err == nil || !sleepFor(ctx, tickInterval) {
-			return err
-		}
-		if daemon.hasExited() {
-			return cmp.Or(daemon.err, err)
-		}
-	}
+	})
+	config = bytes.ReplaceAll(config, fmt.Appendf(nil, "%q", nodePath), fmt.Appendf(nil, "%q", copyPath))
+	return config, errors.Join(err, os.WriteFile(copyPath, contents, 0o600))
 }
 
 // isolateThread moves the calling thread, and so the processes that it starts, into an

@@ -1,17 +1,28 @@
-package kubernetes
+package rollout
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+
 	"github.com/stretchr/testify/require"
 )
+
+func waitForSuccessorOfPreviousPod(ctx context.Context, t *testing.T, server *httptest.Server) {
+	client := &kubeapi.Client{URL: server.URL, HTTP: server.Client(), TokenDirectory: t.TempDir()}
+	require.NoError(t, os.WriteFile(client.TokenDirectory+"/token", nil, 0o600))
+	previous := Pod{Name: "previous", NodeName: "n1", Server: client, Logger: slog.New(slog.DiscardHandler)}
+	previous.WaitForSuccessor(ctx, func() bool { return false })
+}
 
 func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 	t.Parallel()
@@ -52,9 +63,7 @@ func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 				fmt.Fprintf(writer, `{"items": [%s]}`, items)
 			}))
 			defer server.Close()
-			local := newAgent(t, newFakeAPIServer())
-			local.server.url, local.options.podName = server.URL, "previous"
-			local.waitForSuccessor(ctx, local.server)
+			waitForSuccessorOfPreviousPod(ctx, t, server)
 			require.Equal(t, test.keepsServing, ctx.Err() != nil)
 		})
 	}
@@ -63,12 +72,12 @@ func TestDeletedPodServesWhileItCannotListItsSuccessor(t *testing.T) {
 func TestDeletedPodStopsWhenItsGracePeriodIsShortened(t *testing.T) {
 	t.Parallel()
 	for deadline, keepsServing := range map[string]bool{"2000-01-01T00:00:00Z": false, "3000-01-01T00:00:00Z": true} {
-		fake := newFakeAPIServer()
-		fake.pods = fmt.Sprintf(`{"metadata": {"name": "previous", "deletionTimestamp": %q}}, {"metadata": {"name": "next"}}`, deadline)
-		local := newAgent(t, fake)
-		local.options.podName = "previous"
-		ctx, cancel := context.WithTimeout(t.Context(), apiTimeout)
-		local.waitForSuccessor(ctx, local.server)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"items": [{"metadata": {"name": "previous", "deletionTimestamp": %q}}, {"metadata": {"name": "next"}}]}`, deadline)
+		}))
+		t.Cleanup(server.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), kubeapi.Timeout)
+		waitForSuccessorOfPreviousPod(ctx, t, server)
 		require.Equal(t, keepsServing, ctx.Err() != nil, deadline)
 		cancel()
 	}
@@ -99,9 +108,7 @@ func TestDeletedPodStopsOnlyAfterALastingDenial(t *testing.T) {
 				fmt.Fprint(writer, `{"items": [{"metadata": {"name": "next"}}]}`)
 			}))
 			defer server.Close()
-			local := newAgent(t, newFakeAPIServer())
-			local.server.url, local.options.podName = server.URL, "previous"
-			local.waitForSuccessor(ctx, local.server)
+			waitForSuccessorOfPreviousPod(ctx, t, server)
 			require.Equal(t, test.keepsServing, ctx.Err() != nil)
 		})
 	}

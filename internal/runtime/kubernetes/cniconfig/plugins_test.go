@@ -1,4 +1,4 @@
-package kubernetes
+package cniconfig
 
 import (
 	"errors"
@@ -9,22 +9,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
 func TestChainedPluginMustSupportTheNegotiatedCNIVersion(t *testing.T) {
-	local := newAgent(t, newFakeAPIServer())
-	local.directories = &nodeDirectories{}
-	local.options.pluginDirectory, local.options.networkConfigFile = t.TempDir(), "10-ringlet.conflist"
+	pluginDirectory := t.TempDir()
 	// A file that this process had open for writing could be busy in a concurrent fork.
-	write := exec.Command("install", "/dev/stdin", local.options.pluginDirectory+"/outdated")
+	write := exec.Command("install", "/dev/stdin", pluginDirectory+"/outdated")
 	write.Stdin = strings.NewReader("#!/bin/sh\n" + `echo '{"supportedVersions": ["1.0.0"]}'`)
 	require.NoError(t, write.Run())
 	checkVersion := func(runtime, offeredVersion string) error {
-		local.settings.Runtime = runtime
-		local.options.networkConfig = `{"cniVersion": "1.0.0", "cniVersions": ["` + offeredVersion + `", "0.4.0"], "plugins": [{"type": "outdated"}]}`
-		return local.checkPluginVersions(t.Context())
+		contents := `{"cniVersion": "1.0.0", "cniVersions": ["` + offeredVersion + `", "0.4.0"], "plugins": [{"type": "outdated"}]}`
+		return Config{Path: "10-ringlet.conflist", Contents: contents}.CheckNodePlugins(t.Context(), runtime, &nodefs.Mounts{}, pluginDirectory)
 	}
 	require.ErrorContains(t, checkVersion("containerd://2.0.0", "1.1.0"), `with cniVersion "1.1.0"`)
 	require.NoError(t, checkVersion("containerd://2.0.0", "2.0.0"))
@@ -33,10 +31,9 @@ func TestChainedPluginMustSupportTheNegotiatedCNIVersion(t *testing.T) {
 
 // checkWithStandardPlugins checks the network configuration that has fields.
 func checkWithStandardPlugins(t *testing.T, fields string) error {
-	values := options{pluginDirectory: "/usr/lib/cni", networkConfigFile: "10-ringlet.conflist", networkConfig: `{"cniVersion": "1.0.0", "name": "pods", ` + fields + "}"}
-	prerequisite.RequirePrograms(t, values.pluginDirectory+"/portmap")
-	local := agent{options: &values, directories: &nodeDirectories{}}
-	return local.checkPluginVersions(t.Context())
+	values := Config{Path: "10-ringlet.conflist", Contents: `{"cniVersion": "1.0.0", "name": "pods", ` + fields + "}"}
+	prerequisite.RequirePrograms(t, "/usr/lib/cni/portmap")
+	return values.CheckNodePlugins(t.Context(), "", &nodefs.Mounts{}, "/usr/lib/cni")
 }
 
 func TestNetworkConfigThatAttachesNoPodHaltsTheRollout(t *testing.T) {
@@ -71,13 +68,35 @@ func TestNetworkConfigMustSuitTheRuntime(t *testing.T) {
 		{"containerd://2.0.0", "1.0.0", "a.txt", false},
 		{"cri-o://1.24.0", "1.1.0", "a.conflist", false}, {"cri-o://1.29.4", "1.0.0", "a.conflist", true}, {"cri-o://1.32.0", "1.1.0", "a.conflist", true},
 	} {
-		values := options{networkConfigFile: test.name, networkConfig: `{"cniVersion": "` + test.version + `"}`}
-		require.Equal(t, test.isValid, values.checkRuntimeSupport(test.runtime) == nil, "%+v", test)
+		values := Config{Path: test.name, Contents: `{"cniVersion": "` + test.version + `"}`}
+		require.Equal(t, test.isValid, values.CheckRuntimeSupport(test.runtime) == nil, "%+v", test)
 	}
 }
 
 func TestOutdatedCRIOKeepsItsInstalledCNIVersion(t *testing.T) {
-	values := options{networkConfigFile: t.TempDir() + "/a.conflist", networkConfig: `{"cniVersion": "1.1.0"}`}
-	require.NoError(t, os.WriteFile(values.networkConfigFile, []byte(values.networkConfig), 0o600))
-	require.NoError(t, values.checkRuntimeSupport("cri-o://1.29.4"))
+	values := Config{Path: t.TempDir() + "/a.conflist", Contents: `{"cniVersion": "1.1.0"}`}
+	require.NoError(t, os.WriteFile(values.Path, []byte(values.Contents), 0o600))
+	require.NoError(t, values.CheckRuntimeSupport("cri-o://1.29.4"))
+}
+
+func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
+	for plugins, expected := range map[string]string{
+		``: "one or more objects", `null`: "one or more objects", `{"type": 1}`: "cannot unmarshal",
+		`{"type": "ringlet-veth", "ipam": {"type": "dhcp"}}`:               `"dhcp"`,
+		`{"type": "ringlet-veth", "capabilities": {"portMappings": true}}`: `"portmap"`,
+		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
+	} {
+		values := Config{Path: "10-pods.conflist", Contents: `{"plugins": [` + plugins + "]}"}
+		require.ErrorContains(t, values.CheckNodePlugins(t.Context(), "", &nodefs.Mounts{}, t.TempDir()), expected)
+	}
+}
+
+func TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout(t *testing.T) {
+	values := Config{Path: "10-ringlet.conflist", Contents: `{"cniVersion": "1.1.0"}`}
+	var violation error
+	// The Node names the release of Docker, and not that of cri-dockerd, which runs the plugins and may predate CNI 1.1.0.
+	if values.CheckRuntimeSupport("docker://20.10.24") == nil {
+		violation = errors.New("cniVersion 1.1.0 is accepted for an unknown release of cri-dockerd")
+	}
+	knownbug.ExpectFailure(t, "N75", violation, "unknown release of cri-dockerd")
 }
