@@ -47,3 +47,16 @@ We built the last two. Saving `kubernetes.json` before the start had to go too: 
 | A dead node among the first | The Node's condition: it lags by most of a minute, and misses a firewall. | Candidates dial each other. Slices omit pending pods, so the majority comes from the DaemonSet's status. |
 | A key that Helm never sees | A Job: `helm install` would wait for a node. Agents that create the Secret: that permission cannot be limited to one name. | An empty Secret and a compare-and-swap |
 | One namespace takes another's address | Remembering the first namespace that used it: a change of the protocol, and the first may be the wrong one. | A list per namespace in the network configuration. The cost is an upgrade step. |
+
+## The state machine
+
+A design review found that a newcomer could not change the agent safely. Its struct had 38 fields, and its control flow was six loops that called each other: `handleDaemonFailure` called `retryUpgrade`, which called `acquireLock`, which called `replaceDaemon`, which called `serveFallback`. Each had to return "once this pod has the lock, or the node is outdated", and two sticky flags carried the second case back to the top.
+
+| Option | Result |
+|---|---|
+| A pure reducer from events to commands | Not built. Nearly every step is a blocking call with its own timeout, so each would have become a command and a reply event. |
+| **One function per state, and a table of transitions** | Chosen. The 13 states replace the mutual calls, both sticky flags, `needsReset`, and the fields that said whether the own daemon or the fallback runs. The loop asserts the table, and that a state which needs the lock has it. |
+
+The agent now has 13 fields. The record, the label, the keys and the pod's part in a rollout are types of their own. The own daemon and the fallback start and stop through one function. The existing tests passed on the first run, with only their accessors changed.
+
+We expected fewer lines, and were wrong. Deleting the code for older charts removed about 170, but five packages need their imports and exported comments, and the old code had many lines over 120 columns. The agent went from 3,450 to about 3,800 lines, of which about 150 are the fixes of N226, N428 and N430. A real reduction means dropping behaviour, such as the fallback.
