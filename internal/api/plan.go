@@ -24,7 +24,7 @@ type Block struct {
 type Reservation struct {
 	CIDR     netip.Prefix `json:"cidr"`
 	IsStatic bool         `json:"static,omitempty"`
-	// IsShared, which only a reply can have, means that no request gets the address, because several hosts had it on their interfaces.
+	// IsShared means that no request gets the single address of CIDR, because hosts have it on their own interfaces.
 	IsShared bool `json:"shared,omitempty"`
 }
 

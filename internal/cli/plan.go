@@ -23,12 +23,14 @@ func (app *application) newPlanCommands() []*cobra.Command {
 	addAllowRoutedFlag(enableIPv6, &allowsRouted)
 	blockCommand.AddCommand(app.newBlockAddCommand(), newQueryCommand(app, "list", "List the cluster's blocks", api.PlanPath, printBlocks), enableIPv6)
 
-	var isStatic bool
+	var isStatic, isShared bool
 	reserve := app.newPlanChangeCommand("reserve CIDR", "Stop every host from allocating CIDR, and name the containers in it", printReservations,
 		func(prefix netip.Prefix) (api.PlanChange, error) {
-			return api.PlanChange{Reserved: &api.Reservation{CIDR: prefix, IsStatic: isStatic}}, nil
+			return api.PlanChange{Reserved: &api.Reservation{CIDR: prefix, IsStatic: isStatic, IsShared: isShared}}, nil
 		})
 	reserve.Flags().BoolVar(&isStatic, "static", false, "still give an address of CIDR to a request that names it")
+	reserve.Flags().BoolVar(&isShared, "shared", false, "CIDR is one address that several hosts have on their own interfaces")
+	reserve.MarkFlagsMutuallyExclusive("static", "shared")
 	unreserve := app.newPlanChangeCommand("unreserve CIDR", "End a reservation", printReservations,
 		func(prefix netip.Prefix) (api.PlanChange, error) { return api.PlanChange{Unreserved: prefix}, nil })
 	return []*cobra.Command{blockCommand, reserve, unreserve, newQueryCommand(app, "reservations", "List the reservations", api.PlanPath, printReservations)}

@@ -18,4 +18,7 @@ func (i *instance) newNetworkReader() overlap.Reader {
 	}
 }
 
-func readHostInterfaces() []overlap.Interface { return hostnetwork.ReadNetwork(nil).Interfaces }
+func readHostInterfaces() ([]overlap.Interface, error) {
+	network := hostnetwork.ReadNetwork(nil)
+	return network.Interfaces, network.Err
+}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
@@ -19,10 +20,11 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 func convertPlanChange(request api.PlanChange) (change block.Change, err error) {
 	change = block.Change{IPv6Prefix: request.IPv6Prefix, Unreserved: request.Unreserved}
 	if request.Reserved != nil {
-		if request.Reserved.IsShared {
-			return change, errors.New("a request cannot set the field `shared` of `reserve`")
+		reserved := request.Reserved
+		if reserved.IsShared && !reserved.CIDR.IsSingleIP() {
+			return change, fmt.Errorf("cidr %s has several addresses, but a shared reservation has one", reserved.CIDR)
 		}
-		change.Reserved = &block.Reservation{Prefix: request.Reserved.CIDR, IsStatic: request.Reserved.IsStatic}
+		change.Reserved = &block.Reservation{Prefix: reserved.CIDR, IsStatic: reserved.IsStatic || reserved.IsShared, IsShared: reserved.IsShared}
 	}
 	if request.AddedBlock != nil {
 		change.AddedBlock = &block.Block{}

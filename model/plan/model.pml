@@ -16,11 +16,11 @@
 mtype = {
   two_tables,         /* Two hosts map one offset to different blocks, or name different deciding domains. */
   reserved_allocated, /* A host allocates the address after `reserve` has succeeded. */
-  shared_allocated    /* A container gets the address of a host's interface, although it was reserved in time. */
+  shared_allocated    /* A container gets the address of a host's interface. */
 };
 
 /* Events whose reachability shows that a configuration exercises the protocol. */
-mtype = { grown_twice, reservation_confirmed, sharer_gave_address, reserved_too_late };
+mtype = { grown_twice, reservation_confirmed, sharer_gave_address };
 
 /* Rules. */
 mtype = {
@@ -30,7 +30,7 @@ mtype = {
   confirm_with_owner,      /* `reserve` succeeds only when the address's owner has the reservation, */
   confirm_with_voters,     /* and so have the voters of the owner's domain. */
   shared_refuses_request,  /* Unlike a static reservation, a shared one refuses a request that names the address. */
-  pass_needs_reservation   /* An owner that leaves gives its interface's address away only if it has the reservation. */
+  finish_after_reservation /* `import --finish` ends the import only after its `reserve` has succeeded. */
 };
 
 #ifndef SHARER_SET
@@ -50,11 +50,10 @@ byte host_plan[HOST_COUNT], voter_plan[3];
 byte network_address_owner, address_owner = 1;
 bool is_reservation_confirmed, is_taken_over;
 byte sharer_set = SHARER_SET;
-/* is_unprotected: the owner has stopped protecting a shared address before the reservation could, as in N187. */
-bool is_allocated = (SHARER_SET != 0), is_unprotected;
+bool is_allocated = (SHARER_SET != 0), is_import_finished;
 
 #define IS_HELD (is_allocated || CONTAINS(sharer_set, address_owner))
-#define MAY_GIVE_ADDRESS (!is_allocated && (!CONTAINS(sharer_set, host) || has_reservation[host_plan[host]] || !IS_ENFORCED(pass_needs_reservation)))
+#define MAY_GIVE_ADDRESS (!is_allocated && (!CONTAINS(sharer_set, host) || has_reservation[host_plan[host]]))
 #define IS_PREFIX(first, second) ((first) == 0 || (first) == (second) || (first) == (second) / 3 || (first) == (second) / 9)
 #define AGREE(first, second) ((IS_PREFIX(table_of[first], table_of[second]) || IS_PREFIX(table_of[second], table_of[first])) && \
   (domain_of[first] == domain_of[second] || domain_of[first] == 0 || domain_of[second] == 0))
@@ -123,7 +122,6 @@ active proctype cluster() {
     :: address_owner != host && DOMAIN_OF(address_owner) == domain && !is_taken_over ->
       is_taken_over = true;
       is_allocated = false;
-      is_unprotected = is_unprotected || (sharer_set != 0 && !is_reservation_confirmed);
       RAISE(voter_plan[domain], host_plan[host]);
       host_plan[host] = voter_plan[domain];
       address_owner = host
@@ -134,11 +132,12 @@ active proctype cluster() {
     /* The importer releases the address, or a host removes it from its interface. */
     :: host != address_owner -> REMOVE(sharer_set, host)
     :: host == address_owner && IS_HELD ->
-      if :: is_allocated = false :: REMOVE(sharer_set, host) fi;
-      is_unprotected = is_unprotected || (!IS_HELD && !has_reservation[host_plan[host]])
+      if :: is_allocated = false :: REMOVE(sharer_set, host) fi
+    :: SHARER_SET != 0 && (is_reservation_confirmed || !IS_ENFORCED(finish_after_reservation)) -> is_import_finished = true
     /* A request names the address. */
-    :: sharer_set != 0 && !IS_HELD && (!has_reservation[host_plan[address_owner]] || !IS_ENFORCED(shared_refuses_request)) ->
-      if :: is_unprotected -> report_event(reserved_too_late) :: else -> report_violation(shared_allocated) fi
+    :: is_import_finished && sharer_set != 0 && !IS_HELD &&
+       (!has_reservation[host_plan[address_owner]] || !IS_ENFORCED(shared_refuses_request)) ->
+      report_violation(shared_allocated)
     fi;
     WHEN(!AGREE(host_plan[0], host_plan[1]) || !AGREE(host_plan[0], host_plan[2]) || !AGREE(host_plan[1], host_plan[2]))
       report_violation(two_tables)

@@ -27,6 +27,8 @@ type Change struct {
 	IsUnrouted bool `cbor:"5,keyasint,omitempty"`
 	// IsNested lets Unreserved name one of Plan.NestedOffsets. Otherwise a part of a reservation is an error.
 	IsNested bool `cbor:"6,keyasint,omitempty"`
+	// RecordsEnd moves that offset to Plan.EndedOffsets. It needs replica.FeatureEndedReservations.
+	RecordsEnd bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Apply returns a copy of p with change, under the same Revision, or p itself if
@@ -37,7 +39,7 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 	var err error
 	switch nestedOffset, isNested := p.findNestedChange(change); {
 	case isNested:
-		hasChanged, err = next.setNested(nestedOffset, change.Reserved != nil)
+		hasChanged, err = next.changeNested(nestedOffset, change)
 	case change.AddedBlock != nil:
 		hasChanged, err = next.addBlock(*change.AddedBlock, change.IsUnrouted)
 	case change.IPv6Prefix.IsValid():
@@ -177,7 +179,7 @@ func (p *Plan) Validate() error {
 		err = errors.New("the blocks do not take consecutive offsets")
 	}
 	if err == nil {
-		err = p.validateNested()
+		err = errors.Join(p.validateNested(p.NestedOffsets), p.validateNested(p.EndedOffsets))
 	}
 	if err != nil {
 		return fmt.Errorf("revision %d of the address plan: %w", p.Revision, err)

@@ -12,7 +12,7 @@ import (
 var errMaxReservations = fmt.Errorf("the cluster has the maximum of %d reservations", MaxReservationCount)
 
 func (p *Plan) hasMaxReservations() bool {
-	return len(p.Reservations)+len(p.NestedOffsets) >= MaxReservationCount
+	return len(p.Reservations)+len(p.NestedOffsets)+len(p.EndedOffsets) >= MaxReservationCount
 }
 
 // ListReservations returns Reservations and those of NestedOffsets, sorted by address.
@@ -51,23 +51,36 @@ func (p *Plan) findNestedChange(change Change) (_ Offset, isNested bool) {
 	return offset, change.IsNested && isInside && p.findWiderReservation(offset).IsStatic
 }
 
-// HasNestedReservation reports whether prefix is the address of one of NestedOffsets.
-func (p *Plan) HasNestedReservation(prefix netip.Prefix) bool {
-	return slices.ContainsFunc(p.NestedOffsets, func(offset Offset) bool { return p.createSharedReservation(offset).Prefix == prefix })
+// IsNestedOrEnded reports whether prefix is the address of one of NestedOffsets or EndedOffsets.
+func (p *Plan) IsNestedOrEnded(prefix netip.Prefix) bool {
+	hasPrefix := func(offset Offset) bool { return p.createSharedReservation(offset).Prefix == prefix }
+	return slices.ContainsFunc(slices.Concat(p.NestedOffsets, p.EndedOffsets), hasPrefix)
 }
 
-func (p *Plan) setNested(offset Offset, isReserved bool) (hasChanged bool, err error) {
-	switch index, isFound := slices.BinarySearch(p.NestedOffsets, offset); {
-	case isFound == isReserved:
+// changeNested adds or ends the nested reservation of offset.
+func (p *Plan) changeNested(offset Offset, change Change) (hasChanged bool, err error) {
+	isReserved := change.Reserved != nil
+	if slices.Contains(p.NestedOffsets, offset) == isReserved {
 		return false, nil
-	case isFound:
-		p.NestedOffsets = slices.Delete(slices.Clone(p.NestedOffsets), index, index+1)
-	case p.hasMaxReservations():
-		return false, errMaxReservations
-	default:
-		p.NestedOffsets = slices.Insert(slices.Clip(p.NestedOffsets), index, offset)
 	}
+	p.EndedOffsets = setOffset(p.EndedOffsets, offset, change.RecordsEnd && !isReserved)
+	if isReserved && p.hasMaxReservations() {
+		return false, errMaxReservations
+	}
+	p.NestedOffsets = setOffset(p.NestedOffsets, offset, isReserved)
 	return true, nil
+}
+
+// setOffset returns the sorted offsets with or without offset. It does not modify them.
+func setOffset(offsets []Offset, offset Offset, isIncluded bool) []Offset {
+	switch index, isFound := slices.BinarySearch(offsets, offset); {
+	case isFound == isIncluded:
+		return offsets
+	case isFound:
+		return slices.Delete(slices.Clone(offsets), index, index+1)
+	default:
+		return slices.Insert(slices.Clip(offsets), index, offset)
+	}
 }
 
 // normalizeNested follows each change. A nested reservation outlasts the wider one, unless that stops being static.
@@ -81,6 +94,8 @@ func (p *Plan) normalizeNested() {
 		}
 	}
 	p.NestedOffsets, p.Reservations = nested, p.mergeShared(uncovered)
+	isUncovered := func(offset Offset) bool { return !p.findWiderReservation(offset).IsStatic }
+	p.EndedOffsets = slices.DeleteFunc(slices.Clone(p.EndedOffsets), isUncovered)
 }
 
 // containsOnlyShared reports whether prefix is valid, and has only such reservations as outlast its own.
@@ -90,9 +105,9 @@ func (p *Plan) containsOnlyShared(prefix netip.Prefix) bool {
 		!slices.ContainsFunc(p.Reservations, func(other Reservation) bool { return !other.IsShared && other.Prefix.Overlaps(prefix) })
 }
 
-func (p *Plan) validateNested() error {
-	for index, offset := range p.NestedOffsets {
-		if offset >= p.Size() || !p.findWiderReservation(offset).IsStatic || (index > 0 && offset <= p.NestedOffsets[index-1]) {
+func (p *Plan) validateNested(offsets []Offset) error {
+	for index, offset := range offsets {
+		if offset >= p.Size() || !p.findWiderReservation(offset).IsStatic || (index > 0 && offset <= offsets[index-1]) {
 			return fmt.Errorf("the nested offset %d is duplicated, not sorted or outside the static reservations", offset)
 		}
 	}

@@ -28,6 +28,9 @@ type Plan struct {
 	RequestTokens []uint64 `cbor:"6,keyasint,omitempty"`
 	// NestedOffsets is sorted. Each has a reservation with IsShared inside a wider static one of Reservations.
 	NestedOffsets []Offset `cbor:"7,keyasint,omitempty"`
+	// EndedOffsets is sorted. Each was one of NestedOffsets, and is still inside a static reservation.
+	// So a repeated unreserve is no attempt to end a part of that one.
+	EndedOffsets []Offset `cbor:"8,keyasint,omitempty"`
 }
 
 // Entry is one row of the table. The methods of Block take offsets relative to Base.

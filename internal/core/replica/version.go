@@ -38,6 +38,8 @@ type Feature Version
 const (
 	// FeatureChangeCounts makes peers remember each host's change count, and a rebooted host ask its witnesses.
 	FeatureChangeCounts = Feature(Version4)
+	// FeatureEndedReservations lists in the address plan the nested reservations that have ended.
+	FeatureEndedReservations = Feature(Version5)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

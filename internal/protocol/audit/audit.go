@@ -60,6 +60,8 @@ type KernelState struct {
 	UnknownSandboxCount int
 	// Configured holds every address that the scan has found.
 	Configured []netip.Addr
+	// Err, if not nil, means that Configured lacks the addresses of the host's own interfaces.
+	Err error
 	// Overlaps lists the host's other uses of the addresses that the change adds.
 	Overlaps  overlap.Findings
 	LacksIPv6 bool

@@ -106,12 +106,6 @@ func (a *Auditor) listUnimported(configured []netip.Addr) (unimported []netip.Ad
 func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) (unprotected []netip.Addr) {
 	plan := a.state.Plan()
 	next, _ := plan.Apply(change) // After an error it is plan.
-	// configured omits a shared address, which its owner can allocate once its reservation has ended.
-	for _, offset := range a.CollectUnreservedSharedOffsets(plan, change).CopyIntersection(a.local.CollectUnowned(block.NewSet())).ToArray() {
-		if entry, _ := a.local.LookupGated(offset); entry.IsConfigured && len(unprotected) < maxUnprotectedCount {
-			unprotected = append(unprotected, plan.ToAddress(offset))
-		}
-	}
 	for _, address := range configured {
 		offset, isUsable := next.ToUsableOffset(address)
 		if !isUsable || len(unprotected) == maxUnprotectedCount {

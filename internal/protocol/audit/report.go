@@ -141,6 +141,9 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		PollID: request.ID, HostID: self.Host.ID, Name: self.Host.Name, Site: self.Host.Site,
 		HasImported: self.HasImported, HasConflicts: self.HasConflicts, MaxVersion: replica.MaxVersion, UnknownSandboxCount: kernel.UnknownSandboxCount,
 	}
+	if kernel.Err != nil {
+		self.Kernel.ScanError = kernel.Err.Error()
+	}
 	if request.needsScan() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0 || self.Kernel.Restriction != "") {
 		answer.Kernel = &self.Kernel
 	}

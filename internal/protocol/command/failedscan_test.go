@@ -16,5 +16,6 @@ func TestUnusedBlockIsAddedAlthoughAHostCannotScan(t *testing.T) {
 	sites[0][2].Kernel.FailsScans = true
 	added, err := block.New(netip.MustParsePrefix("10.200.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "K26", sites[0][0].ChangePlan(block.Change{AddedBlock: &added}).Wait().Err)
+	knownbug.ExpectFailure(t, "K26", sites[0][0].ChangePlan(block.Change{AddedBlock: &added}).Wait().Err,
+		"have no complete scan")
 }

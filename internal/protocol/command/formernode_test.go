@@ -59,7 +59,7 @@ func TestHostThatAnswersNoProbeIsNotItsOwnSuccessor(t *testing.T) {
 	hosts[2].Destroy()
 	cluster.RunFor(20 * time.Second)
 	err := hosts[0].Reclaim(true, destroyedID).Wait().Err
-	knownbug.ExpectFailure(t, "N341", err)
+	knownbug.ExpectFailure(t, "N341", err, "went silent before it had joined")
 	requireRefusal(t, err, advice.CauseJoinerSilent, "a-2")
 }
 

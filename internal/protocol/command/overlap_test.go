@@ -166,7 +166,7 @@ func TestJoinerWaitsOnANetworkAroundABlockOfAnEarlierVersion(t *testing.T) {
 	if cluster.RunUntil(time.Minute, joiner.IsServing) {
 		violation = errors.New("the host has joined")
 	}
-	knownbug.ExpectFailure(t, "N86", violation)
+	knownbug.ExpectFailure(t, "N86", violation, "the host has joined")
 }
 
 func TestOnlyAMembersOwnMachineRejoinsOnANetworkAroundABlock(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/view"
@@ -86,15 +87,13 @@ func (r PlanRequest) getPlannerOptions() planning.Options {
 
 func (c *planChange) startChange() {
 	plan := c.node.Replica.Plan()
-	if plan.HasNestedReservation(c.Change.Unreserved) {
-		c.wasNested[c.Change.Unreserved] = true
-	}
-	c.Change.IsNested = c.wasNested[c.Change.Unreserved]
+	c.Change.IsNested = plan.IsNestedOrEnded(c.Change.Unreserved)
+	c.Change.RecordsEnd = c.Change.IsNested && c.node.Replica.Supports(replica.FeatureEndedReservations)
 	next, err := c.node.Planner.ApplyChange(c.Change)
 	if err == nil {
 		err = cmp.Or(c.checkInnerReservations(next), c.Auditor.CheckReady())
 	}
-	switch isRestriction := c.Change.Reserved != nil && !c.Change.Reserved.IsStatic; {
+	switch isRestriction := c.Change.Reserved != nil && (!c.Change.Reserved.IsStatic || c.Change.Reserved.IsShared); {
 	case err != nil:
 		c.finishChange(err)
 	case next == plan:

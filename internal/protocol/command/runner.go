@@ -40,7 +40,7 @@ type Driver struct {
 	// RunInBackground runs work, which may block, and then done on the event loop.
 	RunInBackground func(work, done func())
 	// ReadInterfaces returns the addresses of the host's own interfaces, even if its scan is off. It may block.
-	ReadInterfaces func() []overlap.Interface
+	ReadInterfaces func() ([]overlap.Interface, error)
 	// ReadServiceCIDRs asks Kubernetes for the current ranges, and blocks. It may be nil.
 	ReadServiceCIDRs func() ([]netip.Prefix, error)
 }
@@ -55,14 +55,11 @@ type Runner struct {
 	driver      Driver
 	// planChanges holds the unfinished calls of ChangePlan, oldest first.
 	planChanges []*planChange
-	// wasNested holds each nested reservation that a call of ChangePlan has named. The plan
-	// does not record an ended one, so a repeated call would name a part of the wider reservation.
-	wasNested map[netip.Prefix]bool
 }
 
 // NewRunner must precede the start of host.
 func NewRunner(environment *env.Environment, host *node.Node, driver Driver) *Runner {
-	r := &Runner{environment: environment, node: host, driver: driver, wasNested: map[netip.Prefix]bool{}}
+	r := &Runner{environment: environment, node: host, driver: driver}
 	r.Auditor = audit.New(environment, host.Network, host.Replica, host.Allocator, audit.Host{DescribeSelf: r.describeSelf, ListJoiners: host.Joiners.ListJoiners, ReadKernel: r.readKernel})
 	return r
 }
@@ -92,7 +89,9 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 	needsHostAddresses := r.node.Replica.IsImporting() && r.node.Gate.LatestScan().Restriction == gate.DisabledRestriction
 	r.driver.RunInBackground(func() {
 		if needsHostAddresses {
-			for _, configured := range r.driver.ReadInterfaces() {
+			var interfaces []overlap.Interface
+			interfaces, state.Err = r.driver.ReadInterfaces()
+			for _, configured := range interfaces {
 				state.Configured = append(state.Configured, configured.Address.Addr())
 			}
 		}
@@ -107,7 +106,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 		}
 	}, func() {
 		r.node.Allocator.AwaitScan(func() {
-			state.Configured = append(state.Configured, r.node.Gate.ListUnsharedAddresses()...)
+			state.Configured = append(state.Configured, r.node.Gate.LatestScan().Addresses...)
 			sandboxes, _ := r.node.Gate.ListUnknownSandboxes()
 			state.UnknownSandboxCount = len(sandboxes)
 			done(state)

@@ -29,7 +29,8 @@ func isolateHostsOfTwoDomains(t *testing.T) (cluster *simulator.Cluster, joiner,
 
 func TestHostsOfTwoDomainsOfOneSiteShareSpaceWithoutAQuorum(t *testing.T) {
 	_, joiner, founder := isolateHostsOfTwoDomains(t)
-	knownbug.ExpectFailure(t, "N136", joiner.Claim(founder.Node.Allocator.CopySpace().Ready.Minimum()).Wait().Err)
+	knownbug.ExpectFailure(t, "N136", joiner.Claim(founder.Node.Allocator.CopySpace().Ready.Minimum()).Wait().Err,
+		"has not granted it")
 }
 
 // No epoch links two domains, so the reclaim of the donor cannot wait for the recipient.

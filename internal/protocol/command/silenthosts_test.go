@@ -146,7 +146,7 @@ func TestReclaimWaitsForAJoinerThatIsCutOffWithItsPeersAtOnce(t *testing.T) {
 	if operator.Reclaim(true, previousID).Wait().Err == nil {
 		violation = fmt.Errorf("%s was declared destroyed without a scan of its machine", previousID)
 	}
-	knownbug.ExpectFailure(t, "N219", violation)
+	knownbug.ExpectFailure(t, "N219", violation, "declared destroyed without a scan")
 }
 
 // The inventory lists the joiner's machine, so a recovery needs no list of joiners.

@@ -33,7 +33,7 @@ evicted    0/1     Evicted            2            10.32.0.7   a-1
 	}
 }
 
-func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScan(t *testing.T) {
+func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScanOrWithoutInput(t *testing.T) {
 	root, cidrs := t.TempDir(), []netip.Prefix{netip.MustParsePrefix("10.32.0.0/12")}
 	directory := filepath.Join(root, "pods")
 	require.NoError(t, os.Mkdir(directory, 0o700))
@@ -43,7 +43,6 @@ func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScan(t *testing.T) {
 	for _, scan := range partialScans {
 		var empty, complete Input
 		empty.CheckHostLocalRecords(filepath.Join(root, "missing"), cidrs, scan)
-		empty.CheckHostLocalRecords(root, cidrs, api.ImportScan{IsComplete: true})
 		require.Empty(t, empty.Failures)
 		empty.CheckHostLocalRecords(root, cidrs, scan)
 		require.Len(t, empty.Failures, 1)
@@ -53,6 +52,14 @@ func TestHostLocalRecordOutsideTheInputFailsAfterAPartialScan(t *testing.T) {
 		complete.CheckHostLocalRecords(root, cidrs, scan)
 		require.Empty(t, complete.Failures)
 	}
+
+	// A complete scan stands in for the records only beside another input.
+	var empty, listed Input
+	empty.CheckHostLocalRecords(root, cidrs, api.ImportScan{IsComplete: true})
+	require.Len(t, empty.Failures, 1)
+	require.NoError(t, listed.ReadList("list", strings.NewReader("10.32.0.2 web\n"), ListOptions{}))
+	listed.CheckHostLocalRecords(root, cidrs, api.ImportScan{IsComplete: true})
+	require.Empty(t, listed.Failures)
 }
 
 func TestMisalignedRowIsImportedOrFails(t *testing.T) {

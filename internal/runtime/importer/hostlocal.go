@@ -61,9 +61,9 @@ func (input *Input) ReadHostLocal(directory string, options HostLocalOptions) er
 }
 
 // CheckHostLocalRecords adds a failure for each address of cidrs that a network under root records and the
-// input lacks, unless kernel shows the address of every container. Call it after reading all input.
+// input lacks, unless the input has a row and kernel shows the address of every container. Call it after reading all input.
 func (input *Input) CheckHostLocalRecords(root string, cidrs []netip.Prefix, kernel api.ImportScan) {
-	if showsEveryAddress(kernel) {
+	if len(input.Entries)+input.EndedCount > 0 && showsEveryAddress(kernel) {
 		return
 	}
 	_ = fs.WalkDir(os.DirFS(root), ".", func(name string, _ fs.DirEntry, err error) error {

@@ -89,4 +89,6 @@ func (h *Host) ClaimInNamespace(id string, offset block.Offset, inode uint64) *C
 	return h.requestAddress(request.Allocation{ID: id, IsClaim: true, Offset: offset, Attributes: allocator.Attributes{Namespace: allocator.Namespace{Inode: inode}}})
 }
 
-func (h *Host) readInterfaces() []overlap.Interface { return h.Kernel.Network.Interfaces }
+func (h *Host) readInterfaces() ([]overlap.Interface, error) {
+	return h.Kernel.Network.Interfaces, h.Kernel.Network.Err
+}

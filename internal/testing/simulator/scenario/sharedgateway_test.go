@@ -3,26 +3,34 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
-	"ringlet/internal/testing/knownbug"
-	"ringlet/internal/testing/simulator"
 )
 
 // shareAddress allocates an address on owner with the ID kind/ADDRESS, and adds it to an interface of sharer.
-// Only the form of the ID matters, so ADDRESS is merely unique.
+// Only the form of the ID matters, so ADDRESS is merely unique. It reserves the address of an interface as shared.
 func (s *script) shareAddress(kind string, owner, sharer *host) block.Offset {
 	call := owner.Allocate(fmt.Sprintf("%s/192.0.2.%d", kind, owner.CountContainers())).Wait()
 	s.NoError(call.Err)
 	sharer.Kernel.HostAddresses.Add(call.Result)
+	if kind == "interface" {
+		s.reserveShared(sharer, call.Result)
+	}
 	s.RunFor(5 * time.Minute)
 	return call.Result
+}
+
+// reserveShared runs `ringlet reserve --shared`.
+func (s *script) reserveShared(operator *host, offset block.Offset) {
+	prefix := netip.PrefixFrom(s.Block.ToAddress(offset), 32)
+	reservation := block.Reservation{Prefix: prefix, IsStatic: true, IsShared: true}
+	s.NoError(operator.ChangePlan(block.Change{Reserved: &reservation}).Wait().Err)
 }
 
 func TestHostLeavesWithASharedGatewayButNoOtherAddress(t *testing.T) {
@@ -76,7 +84,7 @@ func TestRequestForASharedGatewayIsRefusedAfterItsOwnerIsReclaimed(t *testing.T)
 	})
 }
 
-// The second host cannot tell such a virtual IP from a shared gateway. A reservation that is not static has no route.
+// Such a virtual IP looks like a shared gateway. A reservation that is not static has no route.
 func TestImportedAddressThatMovesToAnotherHostStaysRoutable(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
@@ -88,26 +96,11 @@ func TestImportedAddressThatMovesToAnotherHostStaysRoutable(t *testing.T) {
 	})
 }
 
-func TestSharedGatewayStaysUnusedIfItsOwnerIsLostBeforeItsReservation(t *testing.T) {
-	runScript(t, smallBlock, func(s *script) {
-		hosts := s.startGateHosts()
-		s.InterceptMessage = func(message *simulator.Message) {
-			// The starts precede the claims that follow the reclaim.
-			if message.Kind != messaging.KindClaimRequest || hosts[2].IsRunning() {
-				dropPlanProposals(message)
-			}
-		}
-		knownbug.ExpectFailure(t, "N187", s.checkGatewaysAfterReclaim(hosts))
-	})
-}
-
 func TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startGateHosts()
 		gateway := s.shareAddress("interface", hosts[0], hosts[1])
-		// The sharer's next periodic claim is then not due during the command.
-		hosts[1].Node.Gate.RepeatSharedClaims(func(block.Offset) bool { return true })
-		s.RunFor(time.Second)
+		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
 		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
 		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
@@ -116,23 +109,6 @@ func TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve(t *testing.T) {
 		hosts[1].Kernel.HostAddresses.Remove(gateway)
 		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err)
 	})
-}
-
-func TestUnreservedSharedGatewayIsClaimedAsSoonAsItHasANewOwner(t *testing.T) {
-	runScript(t, smallBlock, func(s *script) {
-		hosts := s.startGateHosts()
-		s.InterceptMessage = dropPlanProposals
-		first, second := s.reclaimGatewayOwner(hosts)
-		s.RunFor(500 * time.Millisecond)
-		s.Equal(1, hosts[0].Node.Allocator.CountOwned(block.NewSpan(first, first+1)))
-		s.Equal(1, hosts[1].Node.Allocator.CountOwned(block.NewSpan(second, second+1)))
-	})
-}
-
-func dropPlanProposals(message *simulator.Message) {
-	if message.Kind != messaging.KindPlanProposal {
-		message.Deliver()
-	}
 }
 
 func TestGatewayStaysSharedWhicheverHostOwnsIt(t *testing.T) {
@@ -155,16 +131,6 @@ func TestGatewayStaysSharedWhicheverHostOwnsIt(t *testing.T) {
 		s.RunFor(5 * time.Minute)
 		s.Equal(1, other.Node.Allocator.CountOwned(block.NewSpan(gateway, gateway+1)))
 		s.Empty(other.Node.Gate.ListFindings())
-	})
-}
-
-func TestOnlyASharedGatewayIsReserved(t *testing.T) {
-	runScript(t, smallBlock, func(s *script) {
-		hosts := s.startGateHosts()
-		gateway, duplicate := s.shareAddress("interface", hosts[0], hosts[1]), s.shareAddress("web", hosts[2], hosts[1])
-		reserved, static := hosts[2].Node.Replica.Plan().ListUnavailable()
-		s.Equal([]block.Offset{gateway}, static.ToArray())
-		s.False(reserved.Contains(duplicate))
 	})
 }
 

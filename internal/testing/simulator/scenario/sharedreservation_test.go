@@ -71,7 +71,7 @@ func TestVirtualIPThatTwoHostsHadCanBeRequestedAfterwards(t *testing.T) {
 	})
 }
 
-func TestOwnerOfAGatewayThatWasReleasedBelowVersion4Leaves(t *testing.T) {
+func TestOwnerOfAGatewayThatWasReleasedBelowVersion4LeavesOnceItIsReservedAsShared(t *testing.T) {
 	options := smallBlock
 	options.FoundingVersion = replica.Version4
 	runScript(t, options, func(s *script) {
@@ -82,7 +82,10 @@ func TestOwnerOfAGatewayThatWasReleasedBelowVersion4Leaves(t *testing.T) {
 		s.MigrateFrom(replica.Version3)
 		hosts[2].Kernel.HostAddresses.Add(gateway)
 		s.RunFor(5 * time.Minute)
-		knownbug.ExpectFailure(t, "N292", hosts[1].Leave().Wait().Err, "addresses on interfaces")
+		s.ErrorIs(hosts[1].Leave().Wait().Err, node.ErrHasAllocations)
+		s.reserveShared(hosts[2], gateway)
+		s.NoError(hosts[1].Leave().Wait().Err)
+		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)
 	})
 }
 
@@ -159,7 +162,7 @@ func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T)
 		wider := block.Reservation{Prefix: netip.PrefixFrom(address, 30).Masked(), IsStatic: true}
 		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
 		hosts[1].Kernel.HostAddresses.Add(gateway)
-		s.RunFor(5 * time.Minute)
+		s.reserveShared(hosts[1], gateway)
 		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
 		s.RunFor(5 * time.Second)
@@ -199,9 +202,7 @@ func (s *script) createUnusedNestedReservation(hosts []*host) (wider, nested net
 	address := s.Block.ToAddress(gateway)
 	wider = netip.PrefixFrom(address, 30).Masked()
 	s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &block.Reservation{Prefix: wider, IsStatic: true}}).Wait().Err)
-	hosts[1].Kernel.HostAddresses.Add(gateway)
-	s.RunFor(5 * time.Minute)
-	hosts[1].Kernel.HostAddresses.Remove(gateway)
+	s.reserveShared(hosts[1], gateway)
 	hosts[0].ReleaseAll()
 	return wider, netip.PrefixFrom(address, 32)
 }
@@ -372,7 +373,7 @@ func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testi
 		s.Bootstrap()
 		gateway := lost[0].Allocate(simulator.SharedGatewayID).Wait().Result
 		surviving[1].Kernel.HostAddresses.Add(gateway)
-		s.RunFor(5 * time.Minute)
+		s.reserveShared(surviving[1], gateway)
 		s.InterceptMessage = dropClaimRequests
 		lost[0].ReleaseAll()
 		s.RunFor(time.Second)

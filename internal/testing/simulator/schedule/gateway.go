@@ -1,15 +1,13 @@
 package schedule
 
 import (
-	"time"
+	"net/netip"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/testing/simulator"
 )
 
-// reservationTimeout exceeds the longest time between two scans.
-const reservationTimeout = 2 * time.Minute
-
-// shareGateway lets one host import an address that the interfaces of others have too, and waits for its reservation.
+// shareGateway lets one host import an address that the interfaces of others have too, and reserves it.
 func (r *run) shareGateway() {
 	importer := r.drawHost()
 	call := importer.Allocate(simulator.SharedGatewayID).Wait()
@@ -21,7 +19,11 @@ func (r *run) shareGateway() {
 	for _, sharer := range append(r.drawGroup(), other) {
 		sharer.Kernel.HostAddresses.Add(call.Result)
 	}
-	r.RunFor(reservationTimeout)
+	prefix := netip.PrefixFrom(r.Block.ToAddress(call.Result), 32)
+	change := block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true, IsShared: true}}
+	if err := importer.ChangePlan(change).Wait().Err; err != nil {
+		r.ReportViolation(simulator.Liveness, "%s cannot reserve a gateway before any fault: %v", importer, err)
+	}
 	r.SharedGateways.Add(call.Result)
 }
 

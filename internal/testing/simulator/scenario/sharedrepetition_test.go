@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -14,9 +14,23 @@ func TestUnreserveOfANestedReservationIsIdempotentOnAnotherHost(t *testing.T) {
 		hosts := s.startMigratedHosts()
 		_, nested := s.createUnusedNestedReservation(hosts)
 		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
-		err := hosts[1].ChangePlan(block.Change{Unreserved: nested}).Wait().Err
-		knownbug.ExpectFailure(t, "N388", err)
-		s.ErrorContains(err, "overlaps")
+		s.NoError(hosts[1].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
+		hosts[0].Crash()
+		hosts[0].Start()
+		s.RunFor(time.Minute)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
+	})
+}
+
+func TestPlanOfClusterVersion4ListsNoEndedReservation(t *testing.T) {
+	options := smallBlock
+	options.FoundingVersion = replica.Version4
+	runScript(t, options, func(s *script) {
+		hosts := s.startMigratedHosts()
+		_, nested := s.createUnusedNestedReservation(hosts)
+		s.NoError(hosts[0].ChangePlan(block.Change{Unreserved: nested}).Wait().Err)
+		s.Len(hosts[0].Node.Replica.Plan().ListReservations(), 1)
+		s.Empty(hosts[0].Node.Replica.Plan().EndedOffsets)
 	})
 }
 
