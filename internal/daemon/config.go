@@ -54,6 +54,8 @@ type Config struct {
 	FlushHistory  func() error
 	InstallRoutes routes.Mode
 	Masquerades   bool
+	AcceptsVXLAN  bool
+	VXLANPort     uint16
 	MetricsListen string
 	Version       string
 	Runtimes      RuntimesConfig
@@ -66,7 +68,7 @@ type Config struct {
 func (c *Config) validateValues() error {
 	problems := []error{
 		api.ValidateText("--name", c.Name, maxNameBytes),
-		c.InstallRoutes.Validate(),
+		c.getRoutesConfig().Validate(),
 	}
 	if strings.HasPrefix(strings.TrimSpace(c.Name), "#") {
 		problems = append(problems, fmt.Errorf("--name %q starts with \"#\", so an inventory would read it as a comment; choose another name", c.Name))

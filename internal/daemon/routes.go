@@ -2,14 +2,12 @@ package daemon
 
 import (
 	"fmt"
+	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/hostid"
 	"ringlet/internal/daemon/metrics"
-	"ringlet/internal/platform/firewall"
-	"ringlet/internal/platform/routetable"
-	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/routes"
+	"ringlet/internal/runtime/routes/feed"
 )
 
 var (
@@ -18,6 +16,20 @@ var (
 	_ = metrics.DefineFlag("routes_failed", "1 while routes, forwarding or masquerading need an operator. `ringlet status` has the cause.",
 		func(o *api.Overview) bool { return o.Routes.Error != "" || len(o.Routes.Problems) > 0 })
 )
+
+// watchTimeout is when a request for changed routes returns the unchanged ones.
+const watchTimeout = 20 * time.Second
+
+type routeWatch struct {
+	feed     *feed.Feed
+	released recentReleases
+}
+
+func (c *Config) getRoutesConfig() routes.Config {
+	return routes.Config{Mode: c.InstallRoutes, Masquerades: c.Masquerades, AcceptsVXLAN: c.AcceptsVXLAN, VXLANPort: c.VXLANPort}
+}
+
+func (i *instance) watchRoutes() { i.routeWatch.feed = feed.New(i.environment, i.node) }
 
 // installRoutes serves --install-routes and --masquerade for the instance's lifetime. It
 // starts after the verification, since a stale state would announce other hosts' addresses.
@@ -30,52 +42,40 @@ func (i *instance) installRoutes() {
 	case <-i.lifetime.Done():
 		return
 	}
-	var changes routeChanges
-	i.loop.Post(func() {
-		i.node.Replica.Subscribe(changes.recordChange)
-		i.node.Endpoints.Subscribe(func(id hostid.ID) { changes.movedHosts = append(changes.movedHosts, id) })
-	})
-	config := routes.Config{Mode: i.config.InstallRoutes, Masquerades: i.config.Masquerades, ListRecentAddresses: i.routeWatch.released.listAddresses}
+	config := i.config.getRoutesConfig()
+	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.listAddresses
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {
+		describe := func() routes.Ownership { return i.routeWatch.feed.DescribeOwnership(config, query, isClosed(i.left)) }
 		// After an error the ownership is unknown, and the reconciler retries.
-		ownership, err := queryLoop(i, func() routes.Ownership { return i.describeOwnership(&changes, query) })
+		ownership, err := queryLoop(i, describe)
 		if err != nil && isClosed(i.left) {
 			// A host that has left stops its event loop at once, but its last routes must be right.
 			<-i.loop.Stopped()
-			return i.describeOwnership(&changes, routes.Query{IsComplete: true})
+			return describe()
 		}
 		return ownership
 	})
 }
 
-// describeOwnership runs on the event loop.
-func (i *instance) describeOwnership(changes *routeChanges, query routes.Query) routes.Ownership {
-	self, includesPeers, hasLeft := i.node.Membership.GetNewestOwnerID(), i.config.InstallRoutes == routes.All, isClosed(i.left)
-	defer func() { *changes = routeChanges{self: self} }()
-	ownership := routes.Ownership{HasLeft: hasLeft, SelfID: self.String(), LocalChange: i.routeWatch.local.watchNextChange()}
-	if includesPeers {
-		ownership.FleetChange = i.routeWatch.fleet.watchNextChange()
+// getRoutes returns the routes of the local host or of all hosts. If
+// afterRevision is current, it first waits for a change, for cancelled or for watchTimeout.
+func (i *instance) getRoutes(includesFleet bool, afterRevision string, cancelled <-chan struct{}) (api.Routes, error) {
+	if err := i.awaitVerification(); err != nil {
+		return api.Routes{}, err
 	}
-	if ownership.IsKnown = (!self.IsZero() || hasLeft) && i.node.Replica.Genesis() != nil; !ownership.IsKnown {
-		return ownership
+	changed, err := queryLoop(i, func() <-chan struct{} { return i.routeWatch.feed.WatchRoutes(includesFleet, afterRevision) })
+	if err != nil {
+		return api.Routes{}, err
 	}
-	ownership.Blocks = i.node.Replica.Plan().ListPrefixes()
-	if query.IsComplete || changes.isUnbounded {
-		ownership.Foreign = new(firewall.Foreign)
-		ownership.Foreign.Unrouted, ownership.Foreign.Excluded = view.ListUnroutedPrefixes(i.node.Replica.Plan())
+	if changed != nil {
+		select {
+		case <-changed:
+		case <-cancelled:
+		case <-i.loop.Stopped():
+		case <-time.After(watchTimeout):
+		}
 	}
-	switch {
-	case !i.config.InstallRoutes.IsEnabled():
-	case !includesPeers:
-		// One host's routes are few.
-		ownership.Scope, ownership.Hosts = routetable.Everything, view.ListLocalRoutes(i.node)
-	case query.IsComplete || changes.isUnbounded || changes.self != self || hasLeft:
-		i.environment.Counters.Increment("routes.complete_updates")
-		ownership.Scope, ownership.Hosts = routetable.Everything, view.ListFleetRoutes(i.node)
-	default:
-		ownership.Scope, ownership.Hosts = view.ListChangedRoutes(i.node, changes.collectOffsets(i.node.Replica, query.ChangedEndpoints))
-	}
-	return ownership
+	return queryLoop(i, func() api.Routes { return i.routeWatch.feed.ListRoutes(includesFleet) })
 }
 
 func (i *instance) reportRoutes(overview *api.Overview) {

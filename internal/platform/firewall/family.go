@@ -1,4 +1,4 @@
-// Package firewall keeps the nftables rules of --masquerade, and finds other
+// Package firewall keeps the daemon's nftables rules, and finds other
 // programs' policies that drop containers' traffic.
 package firewall
 
@@ -34,8 +34,10 @@ var families = []family{
 }
 
 func (f family) selectPrefixes(prefixes []netip.Prefix) []netip.Prefix {
-	return slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return prefix.Addr().BitLen() != 8*int(f.addressBytes) })
+	return slices.DeleteFunc(slices.Clone(prefixes), func(prefix netip.Prefix) bool { return !f.hasAddress(prefix.Addr()) })
 }
+
+func (f family) hasAddress(address netip.Addr) bool { return address.BitLen() == 8*int(f.addressBytes) }
 
 func (f family) loadAddress(headerOffset uint32) expr.Any {
 	return &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: headerOffset, Len: f.addressBytes}

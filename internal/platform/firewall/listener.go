@@ -30,7 +30,7 @@ func (f Firewall) HasNAT() bool {
 func (f Firewall) SetListenerExemption(listener netip.AddrPort, isExempt bool) error {
 	address := listener.Addr().Unmap()
 	for _, ipFamily := range families {
-		if !address.IsUnspecified() && address.BitLen() != 8*int(ipFamily.addressBytes) {
+		if !address.IsUnspecified() && !ipFamily.hasAddress(address) {
 			continue
 		}
 		table := &nftables.Table{Family: ipFamily.tableFamily, Name: fmt.Sprintf("%s_port_%d", tableName, listener.Port())}
@@ -55,9 +55,7 @@ func (f family) buildListenerChain(address netip.Addr, port uint16) *chain {
 		isToListener = f.compareAddress(f.destinationOffset, expr.CmpOpEq, netip.PrefixFrom(address, address.BitLen()))
 	}
 	ingress := &chain{name: "ingress", hook: nftables.ChainHookPrerouting, priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATDest - 20)}
-	ingress.addRule(append([]expr.Any{
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_TCP}},
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
-	}, isToListener...), f.loadAddress(f.destinationOffset), &expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+	ingress.addRule(append(matchDestinationPort(unix.IPPROTO_TCP, port), isToListener...),
+		f.loadAddress(f.destinationOffset), &expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
 	return ingress
 }

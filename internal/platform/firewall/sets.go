@@ -16,6 +16,8 @@ const maxElementBatchSize = 1024
 // addressSet is a named set of address ranges.
 type addressSet struct {
 	name string
+	// isHashed means that each element is one address, and that the set is installed even if it is empty.
+	isHashed bool
 	// elements holds the first address of each range and the one after it, in ascending order.
 	elements []nftables.SetElement
 	// commonPrefixLength counts the leading bits that all addresses share.
@@ -57,11 +59,11 @@ func (f Firewall) hasSet(table *nftables.Table, expected addressSet) bool {
 }
 
 func (f Firewall) addSet(table *nftables.Table, expected addressSet) (err error) {
-	set := &nftables.Set{Table: table, Name: expected.name, Interval: true, KeyType: nftables.TypeIPAddr}
+	set := &nftables.Set{Table: table, Name: expected.name, Interval: !expected.isHashed, KeyType: nftables.TypeIPAddr}
 	if table.Family == nftables.TableFamilyIPv6 {
 		set.KeyType = nftables.TypeIP6Addr
 	}
-	if len(expected.elements) > 0 {
+	if len(expected.elements) > 0 || expected.isHashed {
 		err = f.connection.AddSet(set, nil)
 	}
 	for batch := range slices.Chunk(expected.elements, maxElementBatchSize) {

@@ -14,6 +14,7 @@ import (
 const (
 	familyOffset   = 0
 	lengthOffset   = 1
+	tableOffset    = 4
 	protocolOffset = 5
 	scopeOffset    = 6
 	typeOffset     = 7
@@ -22,9 +23,11 @@ const (
 const (
 	// destinationOffset is that of RTA_DST in a message, where it follows RTA_TABLE.
 	destinationOffset = unix.NLMSG_HDRLEN + unix.SizeofRtMsg + 8 + unix.SizeofRtAttr
-	// These are NETCONFA_FORWARDING and NETCONFA_PROXY_NEIGH.
-	forwardingAttribute, proxyARPAttribute = 2, 5
-	netconfHeaderSize                      = 4
+	// These are NETCONFA_FORWARDING, NETCONFA_RP_FILTER and NETCONFA_PROXY_NEIGH.
+	forwardingAttribute, reversePathAttribute, proxyARPAttribute = 2, 3, 5
+	netconfHeaderSize, nextHopHeaderSize                         = 4, 8
+	// nextHopProtocolOffset is an offset in struct nhmsg.
+	nextHopProtocolOffset = 2
 )
 
 var (
@@ -65,6 +68,26 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool, blocks []net
 		buildContainerFilter(includesContainers, blocks),
 		runIfEqual(loadField(familyOffset), unix.AF_INET, acceptOnly(loadField(scopeOffset), unix.RT_SCOPE_LINK)...),
 		acceptOnly(loadField(typeOffset), unix.RTN_UNICAST))
+}
+
+// buildTunnelFilter decides every message about a routing rule or a nexthop object. Unless tunnel is zero, it accepts their
+// deletions, each change of the tunnel's interfaces, and each change of a reverse path filter. It passes other messages on.
+func buildTunnelFilter(routeProtocol uint8, tunnel Tunnel) (filter []bpf.Instruction) {
+	if tunnel != (Tunnel{}) {
+		// IFLA_IFNAME is the first attribute.
+		loadName := bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + unix.SizeofIfInfomsg + unix.SizeofRtAttr, Size: 4}
+		acceptDevice := runIfEqual(loadName, binary.BigEndian.Uint32([]byte(tunnel.NamePrefix)), acceptMessage)
+		filter = slices.Concat(
+			runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWLINK), acceptDevice...),
+			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELLINK), acceptDevice...),
+			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELRULE), acceptOnly(loadField(tableOffset), uint32(tunnel.Table))...),
+			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNEXTHOP), acceptOnly(loadField(nextHopProtocolOffset), uint32(routeProtocol))...),
+			runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), runIfEqual(loadNetconfKind, encodeKind(reversePathAttribute), acceptMessage)...))
+	}
+	for _, kind := range []uint16{unix.RTM_NEWRULE, unix.RTM_DELRULE, unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP} {
+		filter = append(filter, runIfEqual(loadMessageKind, encodeKind(kind), dropMessage)...)
+	}
+	return filter
 }
 
 func loadField(offset uint32) bpf.Instruction {

@@ -4,6 +4,7 @@
 package netwatch
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,7 +33,8 @@ type Changes struct {
 	DeletedRoutes []netip.Prefix
 	// Networks holds the destinations of other routes without a gateway that were added or
 	// deleted. An interface that comes up again, having lost all its routes, appears here.
-	Networks                                 []netip.Prefix
+	Networks []netip.Prefix
+	// HasForwardingChanged includes a change of a reverse path filter, after WatchTunnel.
 	HasForwardingChanged, HasFirewallChanged bool
 	// ContainerRoutes holds the single addresses that have got a route without a gateway, as selected by WatchContainerRoutes and WatchHostRoutes.
 	ContainerRoutes []netip.Prefix
@@ -43,6 +45,10 @@ type Changes struct {
 	HasNewIPv6Link bool
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
+	// HasTunnelChanged means that an interface of WatchTunnel has changed, or that one of its rules was deleted.
+	HasTunnelChanged bool
+	// DeletedNextHopIDs holds the deleted nexthop objects of the watched protocol. The kernel deletes their IPv4 routes without a message.
+	DeletedNextHopIDs []uint32
 	// HasLostProxyARP means that proxy ARP may have been disabled on an interface.
 	HasLostProxyARP bool
 	// IsIncomplete means that changes of routes or forwarding were lost.
@@ -57,16 +63,18 @@ type Watcher struct {
 	readers       sync.WaitGroup
 	mutex         sync.Mutex
 	changes       Changes
-	// blocks and includesContainers are the arguments of the route filter.
+	// blocks, includesContainers and tunnel are the arguments of the route filter.
 	blocks             []netip.Prefix
 	includesContainers bool
+	tunnel             Tunnel
 }
 
 // Start watches the caller's network namespace, and calls notify, which must not block, after each change.
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
-	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, buildRouteFilter(routeProtocol, false, nil), watcher.recordRouteMessages,
-		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK)
+	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, watcher.buildFilter(), watcher.recordRouteMessages,
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK,
+		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_NEXTHOP)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
 	}
@@ -103,8 +111,26 @@ func (w *Watcher) WatchHostRoutes(blocks []netip.Prefix) error {
 	return w.replaceRouteFilter()
 }
 
+// Tunnel identifies the interfaces of a tunnel by the start of their names, of at least four bytes, and its rules by their table.
+type Tunnel struct {
+	NamePrefix string
+	Table      uint8
+}
+
+// WatchTunnel enables Changes.HasTunnelChanged and Changes.DeletedNextHopIDs.
+func (w *Watcher) WatchTunnel(tunnel Tunnel) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.tunnel = tunnel
+	return w.replaceRouteFilter()
+}
+
+func (w *Watcher) buildFilter() []bpf.Instruction {
+	return append(buildTunnelFilter(w.routeProtocol, w.tunnel), buildRouteFilter(w.routeProtocol, w.includesContainers, w.blocks)...)
+}
+
 func (w *Watcher) replaceRouteFilter() error {
-	program, err := bpf.Assemble(buildRouteFilter(w.routeProtocol, w.includesContainers, w.blocks))
+	program, err := bpf.Assemble(w.buildFilter())
 	if err != nil {
 		return err
 	}
@@ -155,29 +181,46 @@ func (w *Watcher) subscribeToGroups(family int, filter []bpf.Instruction, record
 func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 	w.changes.IsIncomplete = w.changes.IsIncomplete || messages == nil
 	for _, message := range messages {
-		if message.Header.Type == unix.RTM_NEWNETCONF {
+		switch message.Header.Type {
+		case unix.RTM_NEWNETCONF:
 			w.recordSetting(message.Data[netconfHeaderSize:])
-			continue
-		} else if message.Header.Type == unix.RTM_DELADDR {
+		case unix.RTM_DELADDR:
 			w.changes.HasLostNextHop = true
-			continue
-		} else if message.Header.Type == unix.RTM_NEWLINK {
-			w.appendDownDevice(int(binary.NativeEndian.Uint32(message.Data[deviceIndexOffset:])))
-			continue
+		case unix.RTM_DELRULE:
+			w.changes.HasTunnelChanged = true
+		case unix.RTM_DELNEXTHOP:
+			appendLimited(w, &w.changes.DeletedNextHopIDs, rtnetlink.Attributes(message.Data[nextHopHeaderSize:]).FindUint32(unix.NHA_ID))
+		case unix.RTM_NEWLINK, unix.RTM_DELLINK:
+			w.recordLink(message)
+		default:
+			w.recordRoute(message)
 		}
-		attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])
-		destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
-		if message.Data[protocolOffset] == w.routeProtocol {
-			w.appendPrefix(&w.changes.DeletedRoutes, destination)
-		} else if destination.IsSingleIP() {
-			if message.Header.Type == unix.RTM_NEWROUTE {
-				w.appendPrefix(&w.changes.ContainerRoutes, destination)
-			}
-		} else if destination.Addr().Is6() && destination.Addr().IsLinkLocalUnicast() {
-			w.changes.HasNewIPv6Link = w.changes.HasNewIPv6Link || message.Header.Type == unix.RTM_NEWROUTE
-		} else if destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil {
-			w.appendPrefix(&w.changes.Networks, destination)
+	}
+}
+
+func (w *Watcher) recordLink(message netlink.Message) {
+	name := rtnetlink.Attributes(message.Data[unix.SizeofIfInfomsg:]).Find(unix.IFLA_IFNAME)
+	if w.tunnel.NamePrefix != "" && bytes.HasPrefix(name, []byte(w.tunnel.NamePrefix)) {
+		w.changes.HasTunnelChanged = true
+	} else {
+		appendLimited(w, &w.changes.DownDeviceIndexes, int(binary.NativeEndian.Uint32(message.Data[deviceIndexOffset:])))
+	}
+}
+
+func (w *Watcher) recordRoute(message netlink.Message) {
+	attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])
+	destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
+	switch isAdded := message.Header.Type == unix.RTM_NEWROUTE; {
+	case message.Data[protocolOffset] == w.routeProtocol:
+		appendLimited(w, &w.changes.DeletedRoutes, destination)
+	case destination.IsSingleIP():
+		if isAdded {
+			appendLimited(w, &w.changes.ContainerRoutes, destination)
 		}
+	case destination.Addr().Is6() && destination.Addr().IsLinkLocalUnicast():
+		w.changes.HasNewIPv6Link = w.changes.HasNewIPv6Link || isAdded
+	case destination.Addr().IsGlobalUnicast() && attributes.Find(unix.RTA_GATEWAY) == nil && attributes.Find(unix.RTA_MULTIPATH) == nil:
+		appendLimited(w, &w.changes.Networks, destination)
 	}
 }
 
@@ -190,18 +233,10 @@ func (w *Watcher) recordSetting(attributes rtnetlink.Attributes) {
 	}
 }
 
-func (w *Watcher) appendDownDevice(deviceIndex int) {
-	if len(w.changes.DownDeviceIndexes) == maxPrefixCount {
+func appendLimited[Element any](w *Watcher, list *[]Element, element Element) {
+	if len(*list) == maxPrefixCount {
 		w.changes.IsIncomplete = true
 	} else {
-		w.changes.DownDeviceIndexes = append(w.changes.DownDeviceIndexes, deviceIndex)
-	}
-}
-
-func (w *Watcher) appendPrefix(prefixes *[]netip.Prefix, prefix netip.Prefix) {
-	if len(*prefixes) == maxPrefixCount {
-		w.changes.IsIncomplete = true
-	} else {
-		*prefixes = append(*prefixes, prefix)
+		*list = append(*list, element)
 	}
 }

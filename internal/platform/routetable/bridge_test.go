@@ -25,5 +25,5 @@ func TestFormerNeighborsInALargeMovedCIDRAreAnnounced(t *testing.T) {
 		prefix := netip.MustParsePrefix(cidr)
 		require.NoError(t, table.Apply(Everything, []Route{{Prefix: prefix, DeviceIndex: table.FindConnectedDevice(prefix)}}))
 	}
-	require.EqualValues(t, 2, table.findBridge(table.installed[0].DeviceIndex).Statistics.TxPackets)
+	require.EqualValues(t, 2, table.findBridge(table.installed.tree.Items()[0].DeviceIndex).Statistics.TxPackets)
 }

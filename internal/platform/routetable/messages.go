@@ -15,6 +15,9 @@ import (
 // maxBatchSize lets the socket's buffer hold an error for each request.
 const maxBatchSize = 64
 
+// maxRouteBytes holds the payload of any route.
+const maxRouteBytes = 80
+
 // sendRoutes adds or deletes, by kind, those of routes that isSkipped, which may be
 // nil, does not select. It returns those that failed, in order, and the first error.
 func (t *Table) sendRoutes(kind uint16, routes []Route, isSkipped func(Route) bool) (failed []Route, firstErr error) {
@@ -40,18 +43,26 @@ func (t *Table) sendRoutes(kind uint16, routes []Route, isSkipped func(Route) bo
 	return failed, firstErr
 }
 
-func (r Route) encodePayload() []byte {
-	var family, scope, routeType uint8 = unix.AF_INET, unix.RT_SCOPE_UNIVERSE, unix.RTN_UNICAST
-	if r.Prefix.Addr().Is6() {
-		family = unix.AF_INET6
+func getFamily(address netip.Addr) uint8 {
+	if address.Is6() {
+		return unix.AF_INET6
 	}
+	return unix.AF_INET
+}
+
+func (r Route) encodePayload() []byte {
+	var family, scope, routeType uint8 = getFamily(r.Prefix.Addr()), unix.RT_SCOPE_UNIVERSE, unix.RTN_UNICAST
 	if r.DeviceIndex == 0 {
 		routeType = unix.RTN_BLACKHOLE
 	} else if !r.Gateway.IsValid() {
 		scope = unix.RT_SCOPE_LINK
 	}
-	payload := rtnetlink.Attributes{family, uint8(r.Prefix.Bits()), 0, 0, uint8(r.getTable()), Protocol, scope, routeType, 0, 0, 0, 0}.
-		Add(unix.RTA_DST, r.Prefix.Addr().AsSlice()).AddUint32(unix.RTA_PRIORITY, uint32(r.getMetric())).AddUint32(unix.RTA_OIF, uint32(r.DeviceIndex))
+	payload := append(make(rtnetlink.Attributes, 0, maxRouteBytes), family, uint8(r.Prefix.Bits()), 0, 0, uint8(r.getTable()), Protocol, scope, routeType, 0, 0, 0, 0).
+		Add(unix.RTA_DST, r.Prefix.Addr().AsSlice()).AddUint32(unix.RTA_PRIORITY, uint32(r.getMetric()))
+	if r.NextHopID != 0 {
+		return payload.AddUint32(routeNextHopID, r.NextHopID)
+	}
+	payload = payload.AddUint32(unix.RTA_OIF, uint32(r.DeviceIndex))
 	switch {
 	case !r.Gateway.IsValid():
 		return payload
@@ -75,7 +86,7 @@ func parseRoute(payload []byte) kernelRoute {
 	attributes := rtnetlink.Attributes(payload[unix.SizeofRtMsg:])
 	route := kernelRoute{table: int(payload[4]), metric: int(attributes.FindUint32(unix.RTA_PRIORITY)), protocol: payload[5], routeType: payload[7]}
 	route.Prefix, route.IsExported = netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(payload[1])), route.table == ExportTable
-	route.Gateway = attributes.FindAddress(unix.RTA_GATEWAY)
+	route.Gateway, route.NextHopID, route.IsHostRoute = attributes.FindAddress(unix.RTA_GATEWAY), attributes.FindUint32(routeNextHopID), route.table == HostTable
 	if via := attributes.Find(unix.RTA_VIA); len(via) > viaFamilyBytes {
 		route.Gateway, _ = netip.AddrFromSlice(via[viaFamilyBytes:])
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
 )
 
 // network is the destination of a route without a gateway.
@@ -32,22 +34,32 @@ func (t *Table) IsConnectedNetwork(prefix netip.Prefix) bool {
 	return slices.ContainsFunc(t.networks, func(candidate network) bool { return candidate.prefix == prefix })
 }
 
-// Path says how the kernel reaches an address. It is zero for one that is behind a router, or unreachable.
+// Path says how the kernel reaches an address. It is zero for one that is unreachable.
 type Path struct {
-	// DeviceIndex is the interface on whose link the address is.
+	// DeviceIndex is the interface on whose link the address is, or 0 if the address is behind a router.
 	DeviceIndex int
+	// OutputIndex and Source are the interface and the source address of a packet to another machine.
+	OutputIndex int
+	Source      netip.Addr
 	// IsLocal means that the address is this host's.
 	IsLocal bool
 }
 
 // FindPath asks the kernel, so it does not matter which program has added the route to address.
-func (t *Table) FindPath(address netip.Addr) Path {
-	routes, err := t.handle.RouteGet(address.AsSlice())
-	if err != nil || len(routes) == 0 || routes[0].Gw != nil || routes[0].Via != nil {
-		return Path{}
+func (t *Table) FindPath(address netip.Addr) (path Path) {
+	header := make(rtnetlink.Attributes, unix.SizeofRtMsg, maxRouteBytes)
+	header[0], header[1] = getFamily(address), uint8(address.BitLen())
+	visit := func(payload []byte) {
+		route := parseRoute(payload)
+		if path.IsLocal = route.routeType == unix.RTN_LOCAL; path.IsLocal {
+			return
+		}
+		path.OutputIndex, path.Source = route.DeviceIndex, rtnetlink.Attributes(payload[unix.SizeofRtMsg:]).FindAddress(unix.RTA_PREFSRC)
+		if !route.Gateway.IsValid() {
+			path.DeviceIndex = route.DeviceIndex
+		}
 	}
-	if routes[0].Type == unix.RTN_LOCAL {
-		return Path{IsLocal: true}
-	}
-	return Path{DeviceIndex: routes[0].LinkIndex}
+	// An unreachable address is an error.
+	_ = t.socket.Send(rtnetlink.Request{Kind: unix.RTM_GETROUTE, Payload: header.Add(unix.RTA_DST, address.AsSlice()), Visit: visit})
+	return path
 }

@@ -18,9 +18,12 @@ var nextHopPrefix = netip.MustParsePrefix("fe80::82:0:0/96")
 const linkLocalPrefixLength = 64
 
 // DeriveNextHop returns the link-local address that AddNextHops gives the host with the IPv4 address endpoint.
-func DeriveNextHop(endpoint netip.Addr) netip.Addr {
-	octets := nextHopPrefix.Addr().As16()
-	copy(octets[nextHopPrefix.Bits()/8:], endpoint.AsSlice())
+func DeriveNextHop(endpoint netip.Addr) netip.Addr { return embedAddress(nextHopPrefix, endpoint) }
+
+// embedAddress appends the IPv4 address endpoint to an IPv6 prefix of 96 bits.
+func embedAddress(prefix netip.Prefix, endpoint netip.Addr) netip.Addr {
+	octets := prefix.Addr().As16()
+	copy(octets[prefix.Bits()/8:], endpoint.AsSlice())
 	return netip.AddrFrom16(octets)
 }
 

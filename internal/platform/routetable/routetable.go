@@ -26,6 +26,8 @@ const (
 	// ExportTable has a copy of the host's own CIDRs, and forwards no packet. In the main
 	// table, a container's host route hides a CIDR of one address from a routing daemon.
 	ExportTable = 82
+	// HostTable has the routes through the tunnel to other hosts' own addresses. Only containers' packets consult it.
+	HostTable = 83
 )
 
 // Route is one route of either address family. With a Gateway it leads to a
@@ -34,13 +36,17 @@ type Route struct {
 	Prefix      netip.Prefix
 	Gateway     netip.Addr
 	DeviceIndex int
-	// IsExported selects ExportTable instead of the main table.
-	IsExported bool
+	// NextHopID is 0 unless Encapsulate has returned the route. Gateway is then the other end of the tunnel.
+	NextHopID uint32
+	// IsExported selects ExportTable instead of the main table, and IsHostRoute selects HostTable.
+	IsExported, IsHostRoute bool
 }
 
 func (r Route) getTable() int {
 	if r.IsExported {
 		return ExportTable
+	} else if r.IsHostRoute {
+		return HostTable
 	}
 	return unix.RT_TABLE_MAIN
 }
@@ -78,9 +84,10 @@ type Table struct {
 	handle *netlink.Handle
 	// socket carries the routes, in batches, which handle lacks. See journal/route-reconciler.md.
 	socket rtnetlink.Socket
-	// installed is sorted by compareKeys.
-	installed []Route
-	networks  []network
+	// hostRoutes holds the routes of HostTable, and installed all others.
+	installed, hostRoutes *routeSet
+	nextHops              nextHopObjects
+	networks              []network
 }
 
 // Open returns a table that knows no route until Reload.
@@ -94,7 +101,7 @@ func Open() (*Table, error) {
 		handle.Close()
 		return nil, err
 	}
-	return &Table{handle: handle, socket: socket}, nil
+	return &Table{handle: handle, socket: socket, installed: newRouteSet(), hostRoutes: newRouteSet(), nextHops: newNextHopObjects()}, nil
 }
 
 // Close leaves the routes in the kernel.
@@ -104,22 +111,14 @@ func (t *Table) Close() {
 }
 
 // CountRoutes returns the number of routes that are installed in the main table.
-func (t *Table) CountRoutes() (count int) {
-	for _, route := range t.installed {
-		if !route.IsExported {
-			count++
-		}
-	}
-	return count
-}
+func (t *Table) CountRoutes() int { return t.installed.tree.Len() - t.installed.exportedCount }
 
 // FindPeerRoutes returns the installed routes to peers that overlap prefix.
 func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
-	first, end := findInside(t.installed, prefix)
-	routes := slices.Clone(t.installed[first:end])
+	routes := t.installed.listInside(prefix)
 	// The installed prefixes are disjoint or equal, so only the previous one can contain prefix.
-	if first > 0 && t.installed[first-1].Prefix.Overlaps(prefix) {
-		routes = append(routes, t.installed[first-1])
+	if previous := t.installed.findPrevious(prefix); previous.Prefix.Overlaps(prefix) {
+		routes = append(routes, previous)
 	}
 	return slices.DeleteFunc(routes, func(route Route) bool { return !route.Gateway.IsValid() })
 }
@@ -128,9 +127,8 @@ func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
 func (t *Table) RestoreRoutes(prefixes []netip.Prefix) error {
 	var routes []Route
 	for _, prefix := range prefixes {
-		for index, end := findInside(t.installed, prefix); index < end && t.installed[index].Prefix == prefix; index++ {
-			routes = append(routes, t.installed[index])
-		}
+		inside := append(t.installed.listInside(prefix), t.hostRoutes.listInside(prefix)...)
+		routes = append(routes, slices.DeleteFunc(inside, func(route Route) bool { return route.Prefix != prefix })...)
 	}
 	_, err := t.sendRoutes(unix.RTM_NEWROUTE, routes, nil)
 	return err
@@ -142,26 +140,33 @@ func (t *Table) visitRoutes(visit func(kernelRoute)) error {
 	})
 }
 
-// Reload reads the installed routes and the connected networks from the kernel.
+// Reload reads the installed routes, their nexthop objects and the connected networks from the kernel.
 func (t *Table) Reload() error {
-	installed := t.installed[:0]
+	t.installed, t.hostRoutes = newRouteSet(), newRouteSet()
+	encapsulations, err := t.loadNextHops()
+	if err != nil {
+		return fmt.Errorf("list the kernel's nexthop objects: %w", err)
+	}
 	var networks []network
-	err := t.visitRoutes(func(route kernelRoute) {
+	err = t.visitRoutes(func(route kernelRoute) {
+		if route.NextHopID != 0 && route.protocol == Protocol {
+			route.Gateway, route.DeviceIndex = encapsulations[route.NextHopID].destination, encapsulations[route.NextHopID].deviceIndex
+		}
+		isInstalled := route.protocol == Protocol && route.Prefix.IsValid() && route.metric == route.getMetric() && route.table == route.getTable()
 		switch {
-		case route.protocol == Protocol && route.Prefix.IsValid() && route.metric == route.getMetric() && route.table == route.getTable():
-			installed = append(installed, route.Route)
+		case isInstalled && route.IsHostRoute:
+			t.hostRoutes.addRoute(route.Route)
+		case isInstalled:
+			t.installed.addRoute(route.Route)
 		case route.isDeviceRoute():
 			networks = append(networks, network{route.Prefix, route.DeviceIndex, route.protocol != unix.RTPROT_KERNEL})
 		}
 	})
 	if err != nil {
-		t.installed = nil
 		return fmt.Errorf("list the kernel's routes: %w", err)
 	}
 	// An added route counts only on a bridge, as in a migration. On a tunnel it leads to other hosts.
-	networks = slices.DeleteFunc(networks, func(candidate network) bool { return candidate.isAdded && t.findBridge(candidate.deviceIndex) == nil })
-	slices.SortFunc(installed, compareKeys)
-	t.installed, t.networks = installed, networks
+	t.networks = slices.DeleteFunc(networks, func(candidate network) bool { return candidate.isAdded && t.findBridge(candidate.deviceIndex) == nil })
 	return nil
 }
 
@@ -170,13 +175,22 @@ var Everything = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustPa
 
 // Apply makes desired, which it sorts, the set of installed routes inside the
 // disjoint prefixes of scope. It continues after a failure, and returns the first.
-func (t *Table) Apply(scope []netip.Prefix, desired []Route) (firstErr error) {
+func (t *Table) Apply(scope []netip.Prefix, desired []Route) error {
+	return t.applyToSet(t.installed, scope, desired)
+}
+
+// ApplyHostRoutes is Apply for HostTable.
+func (t *Table) ApplyHostRoutes(scope []netip.Prefix, desired []Route) error {
+	return t.applyToSet(t.hostRoutes, scope, desired)
+}
+
+func (t *Table) applyToSet(set *routeSet, scope []netip.Prefix, desired []Route) error {
+	firstErr := t.sendInBatches(t.nextHops.pending)
+	t.nextHops.pending = nil
 	slices.SortFunc(desired, compareKeys)
 	for _, prefix := range scope {
-		first, end := findInside(t.installed, prefix)
-		desiredFirst, desiredEnd := findInside(desired, prefix)
-		installed, err := t.replaceRoutes(t.installed[first:end], desired[desiredFirst:desiredEnd])
-		t.installed, firstErr = slices.Replace(t.installed, first, end, installed...), cmp.Or(firstErr, err)
+		first, end := findInside(desired, prefix)
+		firstErr = cmp.Or(firstErr, t.replaceRoutes(set, set.listInside(prefix), desired[first:end]))
 	}
 	return firstErr
 }
@@ -187,20 +201,28 @@ func findInside(routes []Route, prefix netip.Prefix) (first, end int) {
 	return first, first + sort.Search(len(routes)-first, func(index int) bool { return !prefix.Contains(routes[first+index].Prefix.Addr()) })
 }
 
-// replaceRoutes returns the routes that are installed afterwards. All three lists
-// are sorted. It adds before it deletes, so that no address lacks a route in between.
-func (t *Table) replaceRoutes(previous, desired []Route) (installed []Route, firstErr error) {
+// replaceRoutes takes sorted lists. It adds before it deletes, so that no address lacks a route in between.
+func (t *Table) replaceRoutes(set *routeSet, previous, desired []Route) error {
 	if slices.Equal(previous, desired) {
-		return previous, nil
+		return nil
 	}
-	notAdded, addErr := t.sendRoutes(unix.RTM_NEWROUTE, desired, func(route Route) bool {
+	isPresent := func(route Route) bool {
 		index, isFound := slices.BinarySearchFunc(previous, route, compareKeys)
 		return isFound && previous[index] == route
-	})
-	installed = slices.DeleteFunc(slices.Clone(desired), func(route Route) bool { return containsKey(notAdded, route) })
-	notDeleted, deleteErr := t.sendRoutes(unix.RTM_DELROUTE, previous, func(route Route) bool { return containsKey(installed, route) })
-	installed, firstErr = append(installed, notDeleted...), cmp.Or(addErr, deleteErr)
-	slices.SortFunc(installed, compareKeys)
-	t.announceMovedAddresses(previous, installed)
-	return installed, firstErr
+	}
+	notAdded, addErr := t.sendRoutes(unix.RTM_NEWROUTE, desired, isPresent)
+	isKept := func(route Route) bool { return containsKey(desired, route) && !containsKey(notAdded, route) }
+	notDeleted, deleteErr := t.sendRoutes(unix.RTM_DELROUTE, previous, isKept)
+	for _, route := range previous {
+		if !isKept(route) && !containsKey(notDeleted, route) {
+			set.removeRoute(route)
+		}
+	}
+	for _, route := range desired {
+		if !isPresent(route) && !containsKey(notAdded, route) {
+			set.addRoute(route)
+		}
+	}
+	t.announceMovedAddresses(previous, desired)
+	return cmp.Or(addErr, deleteErr)
 }

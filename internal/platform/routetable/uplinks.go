@@ -15,6 +15,21 @@ type Interface struct {
 	Index int
 }
 
+// Link is the result of DescribeLink.
+type Link struct {
+	Name string
+	MTU  int
+}
+
+// DescribeLink fails if the interface deviceIndex is gone.
+func (t *Table) DescribeLink(deviceIndex int) (Link, error) {
+	link, err := t.handle.LinkByIndex(deviceIndex)
+	if err != nil {
+		return Link{}, err
+	}
+	return Link{link.Attrs().Name, link.Attrs().MTU}, nil
+}
+
 // FindActiveBridge returns the bridge whose network contains prefix, as of the last Reload, if one of its ports is up.
 func (t *Table) FindActiveBridge(prefix netip.Prefix) (_ Interface, found bool) {
 	if index := t.FindConnectedDevice(prefix); index != 0 {

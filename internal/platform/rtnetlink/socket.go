@@ -15,6 +15,9 @@ import (
 // DatagramBytes is the largest datagram in which the kernel sends a dump.
 const DatagramBytes = 32 << 10
 
+// TunnelName is the interface of the daemon's VXLAN tunnel, whose MTU the plugin ringlet-veth gives to containers.
+const TunnelName = "ringlet0"
+
 // ErrInterrupted means that the dumped objects changed during the dump.
 var ErrInterrupted = errors.New("the kernel's state changed during the dump")
 

@@ -95,7 +95,7 @@ func (p *Pair) SetMAC(mac MAC) {
 func (p *Pair) IsCreated() bool { return p.hostEnd.index != 0 }
 
 // Create adds both interfaces, up and without an address. An mtu of 0 selects
-// that of the host's default route. The error is EEXIST if either name is taken.
+// that of the daemon's tunnel, or else of the host's default route. The error is EEXIST if either name is taken.
 func (p *Pair) Create(mtu uint32) (err error) {
 	if mtu == 0 {
 		mtu = p.findUplinkMTU()
@@ -141,6 +141,9 @@ func (p *Pair) activateEnds() (err error) {
 }
 
 func (p *Pair) findUplinkMTU() uint32 {
+	if tunnel, err := getLink(p.host, 0, rtnetlink.TunnelName); err == nil {
+		return tunnel.mtu
+	}
 	// These addresses are reserved for documentation, so they match only a default route.
 	for _, destination := range []netip.Addr{netip.AddrFrom4([4]byte{203, 0, 113, 254}), netip.AddrFrom16([16]byte{0x3f, 0xff, 15: 1})} {
 		if route := lookUpRoute(p.host, destination); route != nil {

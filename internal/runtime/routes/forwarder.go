@@ -84,13 +84,13 @@ func (f *forwarder) leavesBlocks(source, destination netip.Addr) bool {
 func (f *forwarder) restrictUplinks() error {
 	var names []string
 	for _, uplink := range f.uplinks {
-		// In the mode All, every uplink of containers has a route that isContainerRoute selects.
-		if f.config.Mode != All {
+		// With routes to peers, every uplink of containers has a route that isContainerRoute selects.
+		if !f.config.Mode.RoutesToPeers() {
 			names = append(names, uplink.Name)
 		}
 	}
-	return f.restrictedUplinks.update(forwardingRelaxation, names, func(rules firewall.Firewall, relaxed []string) error {
-		return rules.RestrictForwarding(relaxed, f.blocks)
+	return f.restrictedUplinks.update(forwardingRelaxation, names, func(relaxed []string) error {
+		return useFirewall(func(rules firewall.Firewall) error { return rules.RestrictForwarding(relaxed, f.blocks) })
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestRoutesOfAnUnresolvedNameFollowItsAddresses(t *testing.T) {
 	f := newFixture(t)
-	f.installer = installer{mode: All, table: f.table, names: f.names, getOwnership: f.getOwnership}
+	f.installer = installer{config: Config{Mode: All}, table: f.table, names: f.names, getOwnership: f.getOwnership}
 	f.peer.Endpoint, f.peer.CIDRs = "peer.test:6790", parsePrefixes("10.32.2.128/25")
 	f.updateRoutes(netwatch.Changes{})
 	f.requireRoutes(localRoute, "10.32.2.128/25 via 192.0.2.2")

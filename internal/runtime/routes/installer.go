@@ -19,11 +19,12 @@ import (
 // installer keeps the routes of --install-routes. It applies changes of ownership one by
 // one, and reloads the kernel's table only for an audit, or if that may have lost routes.
 type installer struct {
-	mode         Mode
+	config       Config
 	table        *routetable.Table
 	names        *resolver
 	getOwnership func(Query) Ownership
 	reload       schedule
+	tunnel       tunnel
 
 	// blocks omits the cluster's IPv6 prefix if lacksIPv6.
 	blocks    []netip.Prefix
@@ -45,12 +46,13 @@ func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	hasLostBridge := slices.ContainsFunc(changes.DownDeviceIndexes, func(index int) bool { return i.preparedDevices[index] })
 	hasNewPath := slices.ContainsFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { _, isEndpoint := i.paths[prefix.Addr()]; return isEndpoint })
 	hasLostProxyARP := changes.HasLostProxyARP && len(i.preparedDevices) > 0
-	if changes.IsIncomplete || changes.HasLostNextHop || hasLostBridge || hasLostProxyARP || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
+	hasLostTunnel := i.config.HasTunnel() && (changes.HasTunnelChanged || slices.ContainsFunc(changes.DeletedNextHopIDs, i.table.HasNextHop))
+	if changes.IsIncomplete || changes.HasLostNextHop || hasLostTunnel || hasLostBridge || hasLostProxyARP || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
 	if !i.reload.isDue() {
 		earlierBlocks := i.blocks
-		ownership, err := i.applyOwnership(false)
+		ownership, err := i.applyOwnership(false, changes.HasFirewallChanged || changes.HasForwardingChanged)
 		// A bridge's network in a new block caused no reload when it appeared.
 		if !slices.Equal(earlierBlocks, i.blocks) {
 			i.reload.requestUpdate()
@@ -67,7 +69,7 @@ func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	startTime := time.Now()
 	var ownership Ownership
 	if i.err = i.reloadKernelState(); i.err == nil {
-		ownership, i.err = i.applyOwnership(true)
+		ownership, i.err = i.applyOwnership(true, true)
 	}
 	i.reload.recordUpdate(startTime, 1, i.err != nil || !ownership.IsKnown)
 	return ownership
@@ -84,7 +86,7 @@ func (i *installer) dependsOnNetwork(network netip.Prefix) bool {
 }
 
 func (i *installer) reloadKernelState() error {
-	if i.mode.IsEnabled() {
+	if i.config.Mode.IsEnabled() {
 		if err := i.table.Reload(); err != nil {
 			return err
 		}
@@ -93,11 +95,16 @@ func (i *installer) reloadKernelState() error {
 	return nil
 }
 
-func (i *installer) applyOwnership(isComplete bool) (Ownership, error) {
+// applyOwnership reads the tunnel's rules if they mayBeDamaged.
+func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, error) {
 	if i.paths == nil {
 		return Ownership{}, nil // No reload has succeeded yet.
 	}
-	ownership := i.getOwnership(Query{IsComplete: isComplete, ChangedEndpoints: i.names.takeChangedEndpoints()})
+	changedEndpoints := i.names.takeChangedEndpoints()
+	if changedEndpoints[i.config.Endpoint] && i.config.HasTunnel() && !isComplete {
+		i.reload.requestUpdate()
+	}
+	ownership := i.getOwnership(Query{IsComplete: isComplete, ChangedEndpoints: changedEndpoints})
 	if !ownership.IsKnown {
 		return ownership, nil
 	}
@@ -105,15 +112,18 @@ func (i *installer) applyOwnership(isComplete bool) (Ownership, error) {
 		i.names.expireNames()
 	}
 	i.blocks = i.selectUsablePrefixes(ownership.Blocks)
-	if i.lacksIPv6 = len(i.blocks) < len(ownership.Blocks); !i.mode.IsEnabled() {
+	if i.lacksIPv6 = len(i.blocks) < len(ownership.Blocks); !i.config.Mode.IsEnabled() {
 		return ownership, nil
 	}
 	i.forgetUnroutedPrefixes(ownership.Scope)
-	var desired []routetable.Route
 	var err error
-	if isComplete && slices.ContainsFunc(i.blocks, isIPv6) {
-		err = i.table.RemoveStaleNextHops()
+	if i.config.HasTunnel() {
+		err = i.updateTunnel(ownership, isComplete, mayBeDamaged)
 	}
+	if isComplete && slices.ContainsFunc(i.blocks, isIPv6) {
+		err = errors.Join(err, i.table.RemoveStaleNextHops())
+	}
+	var desired []routetable.Route
 	for _, host := range ownership.Hosts {
 		if host.CIDRs = i.selectUsablePrefixes(host.CIDRs); host.ID != ownership.SelfID {
 			desired = i.appendPeerRoutes(desired, host)
@@ -125,7 +135,13 @@ func (i *installer) applyOwnership(isComplete bool) (Ownership, error) {
 	if ownership.HasLeft {
 		err = i.table.RemoveNextHops()
 	}
-	return ownership, errors.Join(err, i.table.Apply(ownership.Scope, desired))
+	err = errors.Join(err, i.table.Apply(ownership.Scope, desired))
+	if isComplete && i.config.HasTunnel() {
+		err = errors.Join(err, i.table.RemoveUnusedNextHops())
+	} else if isComplete {
+		err = errors.Join(err, i.removeTunnel())
+	}
+	return ownership, err
 }
 
 // selectUsablePrefixes may overwrite prefixes.
@@ -146,7 +162,7 @@ func (i *installer) planLocalRoutes(local api.HostRoutes) (routes []routetable.R
 	return routes
 }
 
-// appendPeerRoutes routes the CIDRs of peer to its endpoint, if that is on a link of this host.
+// appendPeerRoutes routes the CIDRs of peer to its endpoint, through the tunnel or on a link of this host.
 func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRoutes) []routetable.Route {
 	gateway := i.names.getAddress(peer.Endpoint)
 	isResolved := gateway.IsValid()
@@ -158,16 +174,20 @@ func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRou
 	if peer.Endpoint == "" || path.IsLocal {
 		return routes
 	}
-	if path.DeviceIndex == 0 || !isResolved {
+	isEncapsulated := gateway.IsValid() && i.isEncapsulated(path)
+	isRoutable := isEncapsulated || path.DeviceIndex != 0
+	if !isRoutable || !isResolved {
 		i.recordUnroutedPeer(peer)
+	}
+	if !isRoutable {
+		return routes
 	}
 	for _, cidr := range peer.CIDRs {
 		route := routetable.Route{Prefix: cidr, Gateway: gateway, DeviceIndex: path.DeviceIndex}
-		if cidr.Addr().Is6() && gateway.Is4() {
+		if isEncapsulated {
+			route = i.encapsulateRoute(route, gateway)
+		} else if cidr.Addr().Is6() && gateway.Is4() {
 			route.Gateway = routetable.DeriveNextHop(gateway)
-		}
-		if path.DeviceIndex == 0 {
-			continue
 		}
 		// A bridge's route to the same prefix has a lower metric, so only the two halves of cidr override it.
 		if i.table.IsConnectedNetwork(cidr) {
@@ -252,9 +272,11 @@ func (i *installer) forgetUnroutedPrefixes(scope []netip.Prefix) {
 func (i *installer) listProblems() (problems []string) {
 	if len(i.unroutedPeers) > 0 {
 		example := i.unroutedPeers[slices.Min(slices.Collect(maps.Keys(i.unroutedPeers)))]
-		cause := "is not on a link of this host; use --install-routes own with a routing daemon for hosts behind a router"
+		cause := "is not on a link of this host; use --install-routes auto, or own with a routing daemon, for hosts behind a router"
 		if !i.names.getAddress(example.Endpoint).IsValid() {
 			cause = "has not resolved; repair DNS, or advertise an IP address"
+		} else if i.config.Mode != All {
+			cause = "is behind a router, and the VXLAN tunnel is not set up"
 		}
 		problems = append(problems, fmt.Sprintf("--install-routes cannot add routes to %d of the hosts, such as %q, whose endpoint %s %s", len(i.unroutedPeers), example.Name, example.Endpoint, cause))
 	}

@@ -36,7 +36,7 @@ func newFixture(t *testing.T) *fixture {
 	f.runScript("ip link set lo up; ip link add uplink up type veth peer name switch; ip link set switch up; ip address add 192.0.2.1/24 dev uplink")
 	table, err := routetable.Open()
 	require.NoError(t, err)
-	f.installer = installer{mode: All, table: table, names: newResolver(t.Context(), func() {}), getOwnership: func(Query) Ownership { return f.ownership }}
+	f.installer = installer{config: Config{Mode: All}, table: table, names: newResolver(t.Context(), func() {}), getOwnership: func(Query) Ownership { return f.ownership }}
 	t.Cleanup(table.Close)
 	// A lookup would run on another thread, outside the namespace.
 	f.names.stopLookups()

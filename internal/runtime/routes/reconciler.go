@@ -73,18 +73,23 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 	table.ListRecentAddresses = config.ListRecentAddresses
 	names := newResolver(ctx, notify)
 	defer names.stopLookups()
-	routing, filtering := installer{mode: config.Mode, table: table, names: names, getOwnership: getOwnership}, forwarder{config: config, table: table}
+	routing, filtering := installer{config: config, table: table, names: names, getOwnership: getOwnership}, forwarder{config: config, table: table}
 	filtering.policies.queries = make(chan policyQuery, 1)
 	// Run does not wait for this goroutine, which only reads.
 	go filtering.policies.runChecks(ctx, notify)
+	var tunnelWatchErr error
+	if config.HasTunnel() {
+		tunnelWatchErr = watcher.WatchTunnel(netwatch.Tunnel{NamePrefix: routetable.TunnelNamePrefix, Table: routetable.HostTable})
+	}
 	watchContainerRoutes := sync.OnceValue(watcher.WatchContainerRoutes)
 	for {
 		// The last update finds out whether the host has left.
 		isLast := ctx.Err() != nil
 		changes := watcher.TakeChanges()
 		ownership := routing.updateRoutes(changes)
-		if err = nil; config.Mode == All {
-			err = watcher.WatchHostRoutes(routing.blocks)
+		err = tunnelWatchErr
+		if config.Mode.RoutesToPeers() {
+			err = errors.Join(err, watcher.WatchHostRoutes(routing.blocks))
 		}
 		if len(routing.preparedDevices) > 0 {
 			err = errors.Join(err, watchContainerRoutes())

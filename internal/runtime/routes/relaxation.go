@@ -32,7 +32,7 @@ type relaxedInterfaces struct {
 
 // update relaxes the setting of each of uplinks on which it is strict, and restores that of every other interface.
 // installRules must make the firewall stand in for the setting on exactly the interfaces that it receives.
-func (r *relaxedInterfaces) update(change relaxation, uplinks []string, installRules func(firewall.Firewall, []string) error) (err error) {
+func (r *relaxedInterfaces) update(change relaxation, uplinks []string, installRules func([]string) error) (err error) {
 	if !r.isLoaded {
 		r.names, r.isLoaded = sysctl.ListInterfaces(change.setting, change.relaxedValue), true
 	}
@@ -46,7 +46,7 @@ func (r *relaxedInterfaces) update(change relaxation, uplinks []string, installR
 		}
 	}
 	r.names = relaxed
-	rulesErr := useFirewall(func(rules firewall.Firewall) error { return installRules(rules, relaxed) })
+	rulesErr := installRules(relaxed)
 	if rulesErr != nil && len(relaxed) > 0 {
 		return fmt.Errorf("the setting %s of %s drops containers' traffic; replace it with nftables rules: %w", change.setting, relaxed, rulesErr)
 	}

@@ -1,4 +1,4 @@
-package daemon
+package feed
 
 import (
 	"net/netip"
@@ -32,11 +32,15 @@ func TestRouteChangesIncludeTheRangesOfAClosedDomain(t *testing.T) {
 	require.NoError(t, state.StoreClosures(&epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{1}, Candidate: 1}}}, replica.Local))
 	expected := []block.Span{state.Ring().ListOwnedRanges(survivor.ID)[0].Span}
 
-	afterEpoch := (&routeChanges{hasNewEpoch: true}).collectOffsets(state, nil)
+	collectOffsets := func(changes routeChanges, changedEndpoints map[string]bool) *block.Set {
+		changes.addResolvedHosts(state, changedEndpoints)
+		return changes.collectOffsets(state)
+	}
+	afterEpoch := collectOffsets(routeChanges{hasNewEpoch: true}, nil)
 	require.Equal(t, expected, slices.Collect(afterEpoch.Spans()))
-	afterResolution := new(routeChanges).collectOffsets(state, map[string]bool{survivor.Endpoint: true})
+	afterResolution := collectOffsets(routeChanges{}, map[string]bool{survivor.Endpoint: true})
 	require.Equal(t, expected, slices.Collect(afterResolution.Spans()))
-	require.True(t, new(routeChanges).collectOffsets(state, nil).IsEmpty())
+	require.True(t, collectOffsets(routeChanges{}, nil).IsEmpty())
 }
 
 func TestRouteChangesIncludeHostsThatHaveJoinedMovedOrGone(t *testing.T) {

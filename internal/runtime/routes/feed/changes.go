@@ -1,4 +1,4 @@
-package daemon
+package feed
 
 import (
 	"ringlet/internal/core/block"
@@ -38,8 +38,8 @@ func (c *routeChanges) recordChange(change replica.Change) {
 	}
 }
 
-// collectOffsets returns the changed offsets, and those of the hosts that have moved or have one of changedEndpoints.
-func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints map[string]bool) *block.Set {
+// addResolvedHosts adds to movedHosts the hosts that have one of changedEndpoints, and those whose routes an epoch may have changed.
+func (c *routeChanges) addResolvedHosts(state *replica.Replica, changedEndpoints map[string]bool) {
 	for _, newest := range state.AllEpochs() {
 		// A closed domain's ranges are routed to their hosts' new identities, which any epoch can confirm.
 		isRerouted := c.hasNewEpoch && state.IsClosed(newest.Domain)
@@ -52,6 +52,10 @@ func (c *routeChanges) collectOffsets(state *replica.Replica, changedEndpoints m
 			}
 		}
 	}
+}
+
+// collectOffsets returns the changed offsets, and those of movedHosts.
+func (c *routeChanges) collectOffsets(state *replica.Replica) *block.Set {
 	for _, id := range c.movedHosts {
 		for _, record := range state.Ring().ListOwnedRanges(id) {
 			c.offsets.AddSpan(record.Span)

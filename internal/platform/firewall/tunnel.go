@@ -1,0 +1,227 @@
+package firewall
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	tunnelTableName, memberSetName = tableName + "_vxlan", "members"
+	// relayedTimeToLive bounds the hops of a packet that a host passes on into the tunnel. It suffices for
+	// three previous owners in a row, and ends the packet soon if two hosts take each other for the owner.
+	relayedTimeToLive = 4
+	// ipv4ChecksumOffset is the offset of the checksum in the IPv4 header.
+	ipv4ChecksumOffset = 10
+)
+
+// Tunnel describes the rules around the VXLAN interface.
+type Tunnel struct {
+	InterfaceName     string
+	Port              uint16
+	NetworkIdentifier uint32
+	Blocks            []netip.Prefix
+	// HostAddresses holds, for at most each family, the source to which peers reply through the tunnel.
+	HostAddresses []netip.Addr
+	// Masquerades makes a container's connection to another host's own address take that source too.
+	Masquerades bool
+	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
+	Uplinks, RelaxedInterfaces []string
+}
+
+func (f family) newTunnelTable() *nftables.Table {
+	return &nftables.Table{Family: f.tableFamily, Name: tunnelTableName}
+}
+
+// SetTunnel atomically replaces the tunnel's table of a family if that differs. Only members may send VXLAN packets.
+func (f Firewall) SetTunnel(tunnel Tunnel, members []netip.Addr) error {
+	for _, ipFamily := range families {
+		set := addressSet{name: memberSetName, isHashed: true, elements: ipFamily.encodeAddresses(members)}
+		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set); err != nil {
+			return err
+		}
+	}
+	return f.connection.Flush()
+}
+
+// HasTunnel reports whether the rules of tunnel are installed. It does not read the members.
+func (f Firewall) HasTunnel(tunnel Tunnel) bool {
+	return !slices.ContainsFunc(families, func(ipFamily family) bool {
+		return !f.hasChains(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel))
+	})
+}
+
+// ChangeMembers takes the same time for any number of members. It fails if an address of removed is no member.
+func (f Firewall) ChangeMembers(added, removed []netip.Addr) error {
+	for _, ipFamily := range families {
+		set := &nftables.Set{Table: ipFamily.newTunnelTable(), Name: memberSetName}
+		for batch := range slices.Chunk(ipFamily.encodeAddresses(added), maxElementBatchSize) {
+			if err := f.connection.SetAddElements(set, batch); err != nil {
+				return err
+			}
+		}
+		for batch := range slices.Chunk(ipFamily.encodeAddresses(removed), maxElementBatchSize) {
+			if err := f.connection.SetDeleteElements(set, batch); err != nil {
+				return err
+			}
+		}
+	}
+	return f.connection.Flush()
+}
+
+// ListMembers returns the installed members.
+func (f Firewall) ListMembers() (members []netip.Addr) {
+	for _, ipFamily := range families {
+		elements, _ := f.connection.GetSetElements(&nftables.Set{Table: ipFamily.newTunnelTable(), Name: memberSetName}) // The table may be missing.
+		for _, element := range elements {
+			address, _ := netip.AddrFromSlice(element.Key)
+			members = append(members, address)
+		}
+	}
+	return members
+}
+
+// RemoveTunnel deletes the tables of SetTunnel.
+func (f Firewall) RemoveTunnel() error {
+	for _, ipFamily := range families {
+		f.deleteTableIfPresent(ipFamily.newTunnelTable())
+	}
+	return f.connection.Flush()
+}
+
+// encodeAddresses returns those of addresses that are of the family, in ascending order.
+func (f family) encodeAddresses(addresses []netip.Addr) (elements []nftables.SetElement) {
+	for _, address := range slices.SortedFunc(slices.Values(addresses), netip.Addr.Compare) {
+		if f.hasAddress(address) {
+			elements = append(elements, nftables.SetElement{Key: address.AsSlice()})
+		}
+	}
+	return elements
+}
+
+func (f family) buildTunnelChains(tunnel Tunnel) []*chain {
+	// Each flow in the tunnel has its own source port, so tracking the outer packets would double the host's flows.
+	isEncapsulated := slices.Concat(matchUDPPort(tunnel.Port), matchVXLANHeader(tunnel.NetworkIdentifier))
+	received := newFilterChain("untrack_received", nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
+	received.addRule(slices.Concat(isEncapsulated, f.matchMember(true)), &expr.Notrack{})
+	sent := newFilterChain("untrack_sent", nftables.ChainHookOutput, nftables.ChainPriorityRaw)
+	sent.addRule(isEncapsulated, &expr.Notrack{})
+	return append(f.buildAdmissionChains(tunnel), received, sent, f.buildRelayChain(tunnel), f.buildSourceChain(tunnel))
+}
+
+// buildAdmissionChains sees each arriving packet after its destination NAT and before its source NAT. So a
+// container can reach no member's port, whether through its own host's address or through a translated port.
+func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
+	hasNoReversePath := []expr.Any{
+		&expr.Fib{Register: 1, FlagSADDR: true, FlagMARK: true, FlagIIF: true, ResultOIF: true}, &expr.Cmp{Register: 1, Data: encodeWord(0)},
+	}
+	sender := &chain{name: "check_sender"}
+	sender.addRule(f.matchMember(false), dropVerdict)
+	for _, name := range tunnel.Uplinks {
+		sender.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), returnVerdict)
+	}
+	// A container can forge a member's address.
+	sender.addRule(hasNoReversePath, dropVerdict)
+
+	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
+	admission.addRule(slices.Concat(matchUDPPort(tunnel.Port), matchVXLANHeader(tunnel.NetworkIdentifier)), newGoto(sender))
+	// The interface accepts every VNI, on every address of the host. Containers may use the port among themselves.
+	admission.addRule(matchUDPPort(tunnel.Port), &expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: encodeWord(unix.RTN_UNICAST)}, dropVerdict)
+	if f.tableFamily != nftables.TableFamilyIPv4 || len(tunnel.RelaxedInterfaces) == 0 {
+		return []*chain{sender, admission}
+	}
+
+	// Two hosts may choose different paths to each other, and a previous owner passes on a third host's packets.
+	reversePath := &chain{name: "check_reverse_path"}
+	for _, block := range f.selectPrefixes(tunnel.Blocks) {
+		reversePath.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
+	}
+	reversePath.addRule(slices.Concat(f.matchMember(false), hasNoReversePath), dropVerdict)
+	for _, name := range tunnel.RelaxedInterfaces {
+		admission.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(reversePath))
+	}
+	return []*chain{sender, reversePath, admission}
+}
+
+func (f family) buildRelayChain(tunnel Tunnel) *chain {
+	relay := newFilterChain("limit_relays", nftables.ChainHookForward, nftables.ChainPriorityMangle)
+	relay.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
+	write := &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1}
+	if f.tableFamily == nftables.TableFamilyIPv4 {
+		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipv4ChecksumOffset
+	}
+	for _, name := range append([]string{tunnel.InterfaceName}, tunnel.Uplinks...) {
+		relay.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name),
+			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1},
+			&expr.Cmp{Op: expr.CmpOpGt, Register: 1, Data: []byte{relayedTimeToLive}},
+			&expr.Immediate{Register: 1, Data: []byte{relayedTimeToLive}}, write)
+	}
+	return relay
+}
+
+// buildSourceChain gives each connection that enters the tunnel a source to which the peer has a route. It precedes
+// other programs' masquerading, which would choose an arbitrary address, because the interface has no global one.
+func (f family) buildSourceChain(tunnel Tunnel) *chain {
+	source := &chain{name: "select_source", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource - 2)}
+	index := slices.IndexFunc(tunnel.HostAddresses, f.hasAddress)
+	if index < 0 {
+		return source
+	}
+	takeHostAddress := []expr.Any{
+		&expr.Immediate{Register: 1, Data: tunnel.HostAddresses[index].AsSlice()},
+		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1, FullyRandom: true},
+	}
+	source.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
+	source.addRule(compareMasked(&expr.Meta{Key: expr.MetaKeyMARK, Register: 1}, encodeWord(masqueradeMarks), expr.CmpOpNeq, encodeWord(0)), takeHostAddress...)
+	source.addRule(f.matchMember(true), returnVerdict)
+	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
+	// A bridge's gateway is an address of a block, but every host has it.
+	source.addRule([]expr.Any{
+		&expr.Fib{Register: 1, FlagSADDR: true, ResultADDRTYPE: true}, &expr.Cmp{Register: 1, Data: encodeWord(unix.RTN_LOCAL)},
+	}, takeHostAddress...)
+	if tunnel.Masquerades {
+		source.addRule(f.matchMemberAt(f.destinationOffset, true), takeHostAddress...)
+	}
+	for _, block := range f.selectPrefixes(tunnel.Blocks) {
+		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
+	}
+	source.addRule(takeHostAddress)
+	return source
+}
+
+// matchMember matches a packet whose source is a member's address, or one whose source is not.
+func (f family) matchMember(isMember bool) []expr.Any {
+	return f.matchMemberAt(f.sourceOffset, isMember)
+}
+
+func (f family) matchMemberAt(headerOffset uint32, isMember bool) []expr.Any {
+	return []expr.Any{f.loadAddress(headerOffset), &expr.Lookup{SourceRegister: 1, SetName: memberSetName, Invert: !isMember}}
+}
+
+func matchUDPPort(port uint16) []expr.Any { return matchDestinationPort(unix.IPPROTO_UDP, port) }
+
+func matchDestinationPort(protocol byte, port uint16) []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{protocol}},
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+		&expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
+	}
+}
+
+// matchVXLANHeader compares the second word of the header, which has the VNI and a reserved byte (RFC 7348).
+func matchVXLANHeader(networkIdentifier uint32) []expr.Any {
+	const identifierOffset = 12
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: identifierOffset, Len: 4},
+		&expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint32(nil, networkIdentifier<<8)},
+	}
+}
+
+func newGoto(target *chain) expr.Any {
+	return &expr.Verdict{Kind: expr.VerdictGoto, Chain: target.name}
+}

@@ -1,0 +1,195 @@
+package routetable
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"slices"
+
+	"github.com/vishvananda/netlink"
+	"go4.org/netipx"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+	"ringlet/internal/platform/sysctl"
+)
+
+// The tunnel has two interfaces. A frame's destination is the same MAC address on every host, so that no host needs
+// a neighbor entry per peer. VXLAN drops a frame whose source is its own interface's address, so a macvlan
+// interface above it has the shared address, and carries the routes. See journal/vxlan.md.
+const (
+	// TunnelName is the macvlan interface.
+	TunnelName = rtnetlink.TunnelName
+	vxlanName  = TunnelNamePrefix + "-vxlan"
+	// TunnelNamePrefix begins the names of both interfaces.
+	TunnelNamePrefix = "ringlet"
+	// NetworkIdentifier is the VNI.
+	NetworkIdentifier = 82
+	// minTunnelMTU is the MTU below which the kernel disables IPv6 on an interface.
+	minTunnelMTU = 1280
+	// sourceRulePriority precedes that of the main table.
+	sourceRulePriority = 8282
+)
+
+var (
+	tunnelMAC = net.HardwareAddr{0x02, 0x52, 0, 0, 0, 1}
+	// tunnelAddress is never a source. On an interface without an address, a loose reverse path filter is strict.
+	tunnelAddress = netip.MustParseAddr("169.254.82.1")
+	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the tunnel.
+	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
+)
+
+// DeriveHostAddress returns the IPv6 address that the host at endpoint has in the tunnel.
+func DeriveHostAddress(endpoint netip.Addr) netip.Addr {
+	if !endpoint.Is4() {
+		return endpoint
+	}
+	return embedAddress(hostAddressPrefix, endpoint)
+}
+
+// ComputeTunnelMTU returns the size of the largest packet that a link with uplinkMTU carries from endpoint in VXLAN.
+func ComputeTunnelMTU(uplinkMTU int, endpoint netip.Addr) int {
+	const ipv4HeaderBytes, ipv6HeaderBytes, udpHeaderBytes, vxlanHeaderBytes, ethernetHeaderBytes = 20, 40, 8, 8, 14
+	overhead := ipv4HeaderBytes + udpHeaderBytes + vxlanHeaderBytes + ethernetHeaderBytes
+	if endpoint.Is6() {
+		overhead += ipv6HeaderBytes - ipv4HeaderBytes
+	}
+	return max(min(uplinkMTU, math.MaxUint16)-overhead, minTunnelMTU)
+}
+
+// Tunnel describes the VXLAN interfaces.
+type Tunnel struct {
+	Port, MTU int
+	// IPv6Address, if valid, is the result of DeriveHostAddress for an IPv4 endpoint.
+	IPv6Address netip.Addr
+}
+
+// EnsureTunnel creates or repairs the interfaces, and returns the index of TunnelName. It leaves a correct one alone.
+func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
+	vxlan := &netlink.Vxlan{LinkAttrs: newLinkAttributes(vxlanName, tunnel.MTU), FlowBased: true, Port: tunnel.Port}
+	lowerIndex, err := t.ensureLink(vxlan, func(link netlink.Link) bool {
+		installed, isVXLAN := link.(*netlink.Vxlan)
+		return isVXLAN && installed.FlowBased && installed.Port == tunnel.Port
+	})
+	if err != nil {
+		return 0, fmt.Errorf("set up the VXLAN interface %s on UDP port %d: %w", vxlanName, tunnel.Port, err)
+	}
+	macvlan := &netlink.Macvlan{LinkAttrs: newLinkAttributes(TunnelName, tunnel.MTU), Mode: netlink.MACVLAN_MODE_PRIVATE}
+	macvlan.ParentIndex, macvlan.HardwareAddr = lowerIndex, tunnelMAC
+	deviceIndex, err = t.ensureLink(macvlan, func(link netlink.Link) bool {
+		return link.Attrs().ParentIndex == lowerIndex && bytes.Equal(link.Attrs().HardwareAddr, tunnelMAC)
+	})
+	if err == nil {
+		err = t.setTunnelAddresses(deviceIndex, tunnel.IPv6Address)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("set up the macvlan interface %s: %w", TunnelName, err)
+	}
+	return deviceIndex, nil
+}
+
+func newLinkAttributes(name string, mtu int) netlink.LinkAttrs {
+	attributes := netlink.NewLinkAttrs()
+	attributes.Name, attributes.MTU = name, mtu
+	return attributes
+}
+
+// ensureLink replaces the interface with the name of expected unless isUsable, and sets it up without ARP.
+func (t *Table) ensureLink(expected netlink.Link, isUsable func(netlink.Link) bool) (deviceIndex int, _ error) {
+	name, mtu := expected.Attrs().Name, expected.Attrs().MTU
+	link, err := t.handle.LinkByName(name)
+	if err != nil || !isUsable(link) {
+		link = expected
+		if err := errors.Join(t.deleteLink(name), t.handle.LinkAdd(link)); err != nil {
+			return 0, err
+		}
+	}
+	var errs []error
+	if link.Attrs().MTU != mtu {
+		errs = append(errs, t.handle.LinkSetMTU(link, mtu))
+	}
+	const expectedFlags = unix.IFF_UP | unix.IFF_NOARP
+	if link.Attrs().RawFlags&expectedFlags != expectedFlags {
+		// The interface needs no link-local address and no router. Both writes fail on a kernel without IPv6.
+		_ = sysctl.WriteValue("ipv6/conf/"+name+"/addr_gen_mode", "1")
+		_ = sysctl.WriteValue("ipv6/conf/"+name+"/accept_ra", "0")
+		errs = append(errs, t.handle.LinkSetARPOff(link), t.handle.LinkSetUp(link))
+	}
+	return link.Attrs().Index, errors.Join(errs...)
+}
+
+func (t *Table) deleteLink(name string) error {
+	link, err := t.handle.LinkByName(name)
+	if errors.As(err, new(netlink.LinkNotFoundError)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return t.handle.LinkDel(link)
+}
+
+func (t *Table) setTunnelAddresses(deviceIndex int, ipv6Address netip.Addr) error {
+	link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}
+	missing := []netlink.Addr{{IPNet: netipx.AddrIPNet(tunnelAddress), Scope: unix.RT_SCOPE_LINK}}
+	if ipv6Address.IsValid() {
+		// Without a preferred lifetime, it is the source only on a host that has no other address.
+		missing = append(missing, netlink.Addr{
+			IPNet: netipx.AddrIPNet(ipv6Address), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE, ValidLft: math.MaxUint32,
+		})
+	}
+	installed, _ := t.handle.AddrList(link, netlink.FAMILY_ALL) // A start of a container can interrupt the dump.
+	var err error
+	for _, address := range installed {
+		if index := slices.IndexFunc(missing, address.Equal); index >= 0 {
+			missing = slices.Delete(missing, index, index+1)
+		} else {
+			err = errors.Join(err, t.handle.AddrDel(link, &address))
+		}
+	}
+	for _, address := range missing {
+		err = errors.Join(err, t.handle.AddrReplace(link, &address))
+	}
+	return err
+}
+
+// RemoveTunnel deletes the interfaces with their routes and nexthop objects, and the rules of SetSourceRules.
+func (t *Table) RemoveTunnel() error {
+	return errors.Join(t.deleteLink(vxlanName), t.SetSourceRules(nil))
+}
+
+// SetSourceRules makes the packets from sources, and no others, consult HostTable before the main table.
+func (t *Table) SetSourceRules(sources []netip.Prefix) error {
+	installed, err := t.handle.RuleListFiltered(netlink.FAMILY_ALL, &netlink.Rule{Table: HostTable}, netlink.RT_FILTER_TABLE)
+	if err != nil {
+		return fmt.Errorf("list the routing rules: %w", err)
+	}
+	newRule := func(source netip.Prefix) *netlink.Rule {
+		rule := netlink.NewRule()
+		rule.Src, rule.Table, rule.Priority, rule.Protocol = netipx.PrefixIPNet(source), HostTable, sourceRulePriority, Protocol
+		return rule
+	}
+	var present []netip.Prefix
+	for _, rule := range installed {
+		if rule.Protocol == Protocol && rule.Src != nil {
+			source, _ := netipx.FromStdIPNet(rule.Src)
+			present = append(present, source)
+		}
+	}
+	for _, source := range sources {
+		if !slices.Contains(present, source) {
+			err = errors.Join(err, t.handle.RuleAdd(newRule(source)))
+		}
+	}
+	for _, source := range present {
+		if !slices.Contains(sources, source) {
+			err = errors.Join(err, t.handle.RuleDel(newRule(source)))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("set the routing rules of table %d: %w", HostTable, err)
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"go4.org/netipx"
+
+	"ringlet/internal/platform/firewall"
+	"ringlet/internal/platform/routetable"
+	"ringlet/internal/platform/sysctl"
+)
+
+// fallbackUplinkMTU applies on a host that has no route to a peer, and no default route.
+const fallbackUplinkMTU = 1500
+
+// defaultRouteProbes are reserved for documentation, so they match only a default route.
+var defaultRouteProbes = []netip.Addr{netip.MustParseAddr("203.0.113.254"), netip.MustParseAddr("3fff::1")}
+
+// reversePathRelaxation follows the kernel, which applies the higher of an interface's value and that of "all".
+var reversePathRelaxation = relaxation{
+	setting: "rp_filter", strictValue: "1", relaxedValue: "3",
+	isStrict: func(value string) bool {
+		return value != "" && max(value, sysctl.ReadIPv4Setting("all", "rp_filter")) == "1"
+	},
+}
+
+// tunnel keeps the VXLAN interface, its firewall rules, and the routes on which containers reach other hosts' own addresses.
+type tunnel struct {
+	members memberAddresses
+	// uplinks holds, by index, the interfaces that have led to a member since the last reload.
+	uplinks map[int]routetable.Link
+	// hostAddress is the local endpoint as peers know it. source is the same, or invalid if it is not a local address.
+	hostAddress, source netip.Addr
+	// deviceIndex is 0 while the tunnel is unusable.
+	deviceIndex int
+	// device and rules are what is installed.
+	device            routetable.Tunnel
+	rules             firewall.Tunnel
+	relaxedInterfaces relaxedInterfaces
+	isRemoved         bool
+}
+
+// updateTunnel must precede the routes to peers. isReload also compares the installed members and routing rules.
+func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged bool) error {
+	t := &i.tunnel
+	added, removed := t.members.applyChanges(ownership, i.names.getAddress)
+	if ownership.HasAllMembers {
+		t.uplinks = map[int]routetable.Link{}
+		t.members.keepUnresolved()
+		added = t.members.listAddresses()
+	}
+	for _, address := range added {
+		i.recordUplink(address)
+	}
+	if isReload {
+		t.hostAddress, t.source = i.selectHostAddress(added)
+	}
+	// The rules precede the interface, which would otherwise accept any sender.
+	if err := i.updateTunnelRules(added, removed, ownership.HasAllMembers, mayBeDamaged); err != nil {
+		return fmt.Errorf("install the rules that admit only members to the VXLAN tunnel, which need nftables with NAT: %w", err)
+	}
+	if device := i.describeDevice(); isReload || device != t.device {
+		earlierIndex := t.deviceIndex
+		var err error
+		t.device = device
+		if t.deviceIndex, err = i.table.EnsureTunnel(device); err != nil {
+			return err
+		}
+		if t.deviceIndex != earlierIndex {
+			// The interface's reverse path filter can be read only now.
+			if err := i.updateTunnelRules(nil, nil, false, true); err != nil {
+				return err
+			}
+		}
+	}
+	if !ownership.HasAllMembers {
+		return i.table.ApplyHostRoutes(listHostPrefixes(slices.Concat(added, removed)), i.planHostRoutes(added))
+	}
+	return errors.Join(i.table.ApplyHostRoutes(routetable.Everything, i.planHostRoutes(added)), i.table.SetSourceRules(i.listContainerPrefixes()))
+}
+
+func (i *installer) recordUplink(address netip.Addr) {
+	index := i.findPath(address).OutputIndex
+	if _, isKnown := i.tunnel.uplinks[index]; !isKnown && index != 0 {
+		if link, err := i.table.DescribeLink(index); err == nil && link.Name != routetable.TunnelName {
+			i.tunnel.uplinks[index] = link
+		}
+	}
+}
+
+// selectHostAddress falls back to the kernel's source for a peer, because
+// the host's own name may resolve to a loopback address, or not yet at all.
+func (i *installer) selectHostAddress(members []netip.Addr) (hostAddress, source netip.Addr) {
+	hostAddress = i.names.getAddress(i.config.Endpoint)
+	if !hostAddress.IsValid() || hostAddress.IsLoopback() {
+		hostAddress = netip.Addr{}
+		for _, address := range slices.Concat(members, defaultRouteProbes) {
+			if path := i.findPath(address); !hostAddress.IsValid() && path.OutputIndex != 0 {
+				hostAddress = path.Source
+			}
+		}
+	}
+	if i.findPath(hostAddress).IsLocal {
+		return hostAddress, hostAddress
+	}
+	return hostAddress, netip.Addr{}
+}
+
+func (i *installer) describeDevice() routetable.Tunnel {
+	t := &i.tunnel
+	for _, address := range defaultRouteProbes {
+		if len(t.uplinks) == 0 {
+			i.recordUplink(address)
+		}
+	}
+	var sizes []int
+	for _, uplink := range t.uplinks {
+		sizes = append(sizes, uplink.MTU)
+	}
+	if len(sizes) == 0 {
+		sizes = []int{fallbackUplinkMTU}
+	}
+	device := routetable.Tunnel{Port: int(i.config.VXLANPort), MTU: routetable.ComputeTunnelMTU(slices.Min(sizes), t.hostAddress)}
+	if t.hostAddress.Is4() && slices.ContainsFunc(i.blocks, isIPv6) {
+		device.IPv6Address = routetable.DeriveHostAddress(t.hostAddress)
+	}
+	return device
+}
+
+// updateTunnelRules reads the installed rules only if they mayBeDamaged, and the installed members only with isComplete.
+func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, mayBeDamaged bool) error {
+	t := &i.tunnel
+	expected := firewall.Tunnel{
+		InterfaceName: routetable.TunnelName, Port: i.config.VXLANPort, NetworkIdentifier: routetable.NetworkIdentifier,
+		Blocks: slices.Clone(i.blocks), HostAddresses: []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
+		Masquerades: i.config.Masquerades, RelaxedInterfaces: t.rules.RelaxedInterfaces,
+	}
+	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
+		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)
+	}
+	if !isComplete && !mayBeDamaged && len(added)+len(removed) == 0 && reflect.DeepEqual(expected, t.rules) {
+		return nil
+	}
+	interfaces := append([]string{routetable.TunnelName}, expected.Uplinks...)
+	var rulesErr error
+	err := t.relaxedInterfaces.update(reversePathRelaxation, interfaces, func(relaxed []string) error {
+		expected.RelaxedInterfaces = relaxed
+		t.rules, rulesErr = expected, errRulesDiffer
+		if !isComplete {
+			rulesErr = useFirewall(func(rules firewall.Firewall) error {
+				if !rules.HasTunnel(expected) {
+					return errRulesDiffer
+				}
+				return rules.ChangeMembers(added, removed)
+			})
+		}
+		if rulesErr != nil {
+			rulesErr = useFirewall(func(rules firewall.Firewall) error { return rules.SetTunnel(expected, t.members.listAddresses()) })
+		}
+		return rulesErr
+	})
+	if rulesErr != nil {
+		return rulesErr
+	}
+	return err
+}
+
+var errRulesDiffer = errors.New("the installed rules differ")
+
+// planHostRoutes routes containers' replies to another host's own traffic on the path of that traffic,
+// because the network between the hosts may drop a packet that has a container's source address.
+func (i *installer) planHostRoutes(members []netip.Addr) (routes []routetable.Route) {
+	if i.tunnel.deviceIndex == 0 {
+		return nil
+	}
+	hasIPv6 := slices.ContainsFunc(i.blocks, isIPv6)
+	addRoute := func(destination, endpoint netip.Addr) {
+		route := routetable.Route{Prefix: netip.PrefixFrom(destination, destination.BitLen()), IsHostRoute: true}
+		routes = append(routes, i.encapsulateRoute(route, endpoint))
+	}
+	for _, endpoint := range members {
+		path := i.findPath(endpoint)
+		if path.IsLocal || endpoint == i.tunnel.hostAddress {
+			continue
+		}
+		if i.isEncapsulated(path) && (endpoint.Is4() || hasIPv6) {
+			addRoute(endpoint, endpoint)
+		}
+		// Only the tunnel carries a derived address, whichever path this host prefers.
+		if endpoint.Is4() && hasIPv6 {
+			addRoute(routetable.DeriveHostAddress(endpoint), endpoint)
+		}
+	}
+	return routes
+}
+
+// listHostPrefixes returns the destinations that planHostRoutes can give members.
+func listHostPrefixes(members []netip.Addr) (prefixes []netip.Prefix) {
+	for _, endpoint := range members {
+		for _, address := range slices.Compact([]netip.Addr{endpoint, routetable.DeriveHostAddress(endpoint)}) {
+			prefixes = append(prefixes, netip.PrefixFrom(address, address.BitLen()))
+		}
+	}
+	return prefixes
+}
+
+// listContainerPrefixes omits the host's own address, so that a VXLAN packet never enters the tunnel again.
+func (i *installer) listContainerPrefixes() []netip.Prefix {
+	var builder netipx.IPSetBuilder
+	for _, prefix := range i.blocks {
+		builder.AddPrefix(prefix)
+	}
+	if i.tunnel.hostAddress.IsValid() {
+		builder.Remove(i.tunnel.hostAddress)
+	}
+	addresses, _ := builder.IPSet() // The prefixes are valid.
+	return addresses.Prefixes()
+}
+
+// isEncapsulated reports whether the routes to a peer whose endpoint has path lead through the tunnel.
+func (i *installer) isEncapsulated(path routetable.Path) bool {
+	return i.tunnel.deviceIndex != 0 && (i.config.Mode == VXLAN || (i.config.Mode == Auto && path.DeviceIndex == 0))
+}
+
+func (i *installer) encapsulateRoute(route routetable.Route, endpoint netip.Addr) routetable.Route {
+	route.Gateway, route.DeviceIndex = endpoint, i.tunnel.deviceIndex
+	return i.table.Encapsulate(route, i.tunnel.source)
+}
+
+// removeTunnel deletes what a run in another mode has left. It must follow the routes that replace the tunnel's.
+func (i *installer) removeTunnel() error {
+	if i.tunnel.isRemoved {
+		return nil
+	}
+	if err := i.table.RemoveTunnel(); err != nil {
+		return err
+	}
+	err := i.tunnel.relaxedInterfaces.update(reversePathRelaxation, nil, func([]string) error { return useFirewall(firewall.Firewall.RemoveTunnel) })
+	i.tunnel.isRemoved = err == nil
+	return err
+}
