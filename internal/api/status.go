@@ -27,6 +27,8 @@ type Status struct {
 	AllocationCount int               `json:"allocation_count"`
 	MemberCount     int               `json:"member_count"`
 	NeighborCount   int               `json:"neighbor_count"`
+	LinkCount       int               `json:"link_count"`
+	FramesSent      uint64            `json:"frames_sent"`
 	BytesSent       uint64            `json:"bytes_sent"`
 	BytesReceived   uint64            `json:"bytes_received"`
 	BytesSentBySite map[string]uint64 `json:"bytes_sent_by_site"`

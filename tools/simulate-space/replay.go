@@ -68,6 +68,9 @@ func replayWorkload(selected options, output io.Writer) error {
 
 func replayTrace(selected options, source trace.Source, output io.Writer) error {
 	header := source.Header()
+	if depotCount := len(header.Depots.Sites); depotCount > 0 {
+		return fmt.Errorf("the simulated network has no thin links for the %d depots of the workload; use ringlet-testbed", depotCount)
+	}
 	selected.parameters.Duration = (header.End - header.MeasureFrom).Duration()
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{

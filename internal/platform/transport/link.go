@@ -224,6 +224,7 @@ func (l *link) writeFrames(session *tls.Conn) error {
 		if err := writeBatch(session, frames); err != nil {
 			return err
 		}
+		l.transport.traffic.sentFrames.Add(uint64(len(frames)))
 		if isDraining {
 			return l.awaitPeerClose(session)
 		}

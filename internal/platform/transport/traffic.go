@@ -9,6 +9,8 @@ import (
 // Traffic counts bytes at the socket, so it includes TLS handshakes and records.
 type Traffic struct {
 	BytesSent, BytesReceived uint64
+	// FramesSent includes heartbeats.
+	FramesSent uint64
 	// BytesSentBySite omits the links that failed before the peer named its site.
 	BytesSentBySite map[string]uint64
 }
@@ -21,11 +23,12 @@ func (t *Transport) Traffic() Traffic {
 	for site, count := range t.traffic.sentBySite {
 		bySite[site] = count.Load()
 	}
-	return Traffic{t.traffic.sent.Load(), t.traffic.received.Load(), bySite}
+	return Traffic{t.traffic.sent.Load(), t.traffic.received.Load(), t.traffic.sentFrames.Load(), bySite}
 }
 
 type trafficCounter struct {
 	sent, received atomic.Uint64
+	sentFrames     atomic.Uint64
 	mutex          sync.Mutex
 	sentBySite     map[string]*atomic.Uint64
 }

@@ -90,6 +90,7 @@ type Report struct {
 	Bursts                  []BurstReport   `json:"bursts"`
 	Lifecycle               LifecycleReport `json:"lifecycle"`
 	Resources               ResourceReport  `json:"resources"`
+	Depots                  DepotReport     `json:"depots"`
 	Partitions              []Interval      `json:"partitions"`
 	RangeCounts             []RangeCount    `json:"range_counts"`
 }
@@ -130,6 +131,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Bursts = r.measureBursts()
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
+	report.Depots = r.measureDepots()
 	report.Supply = r.measureSupply(holdings, report.Resources.Counters)
 	report.PropagationMilliseconds = r.measurePropagation()
 	report.RangeCounts = r.listRangeCounts()

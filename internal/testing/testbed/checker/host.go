@@ -67,7 +67,7 @@ type host struct {
 	// stateLosses are the faults that removed the last intact copy of the state.
 	stateLosses intervalSet
 
-	leave                    history.Record // the last attempt
+	join, leave              history.Record // the last attempts
 	destroyedAt, reclaimedAt history.Microseconds
 }
 
@@ -80,6 +80,9 @@ func newHost(location topology.Host, owner *shard) *host {
 }
 
 func (h *host) applyFault(record history.Record) error {
+	if record.Op == trace.Join {
+		h.join = record
+	}
 	switch record.Op {
 	case trace.Kill, trace.Pause:
 		h.down.openInterval(record.At)

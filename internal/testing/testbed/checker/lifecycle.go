@@ -27,6 +27,9 @@ type LifecycleReport struct {
 	RebootMilliseconds  Distribution `json:"reboot_ms"`
 	JoinMilliseconds    Distribution `json:"join_ms"`
 	LeaveMilliseconds   Distribution `json:"leave_ms"`
+	// FirstAddressMilliseconds runs from the launch of a joiner until it has served its first start.
+	// It covers the joins that name a container.
+	FirstAddressMilliseconds Distribution `json:"join_to_first_address_ms"`
 	// ReclaimMilliseconds runs from the destruction of a host until it owns nothing.
 	ReclaimMilliseconds Distribution `json:"reclaim_ms"`
 }
@@ -37,7 +40,17 @@ func (r *run) measureLifecycle() (report LifecycleReport) {
 		report.InitToServing = max(report.InitToServing, s.coldStart.Duration)
 	}
 	durations := map[trace.Op][]float64{}
+	var firstAddressDurations []float64
 	for _, h := range r.hosts {
+		firstAddressAt := never
+		for _, start := range h.requests {
+			if !start.isRelease && start.Outcome == localapi.OK {
+				firstAddressAt = min(firstAddressAt, start.Until)
+			}
+		}
+		if h.join.Container != "" && firstAddressAt != never {
+			firstAddressDurations = append(firstAddressDurations, (firstAddressAt - h.join.SentAt()).Milliseconds())
+		}
 		for op, values := range h.startDurations {
 			durations[op] = append(durations[op], values...)
 		}
@@ -51,6 +64,7 @@ func (r *run) measureLifecycle() (report LifecycleReport) {
 	report.RestartMilliseconds = summarizeValues(slices.Concat(durations[trace.Restart], durations[trace.Upgrade]))
 	report.RebootMilliseconds = summarizeValues(durations[trace.Reboot])
 	report.JoinMilliseconds = summarizeValues(durations[trace.Join])
+	report.FirstAddressMilliseconds = summarizeValues(firstAddressDurations)
 	report.LeaveMilliseconds = summarizeValues(durations[trace.Leave])
 	report.ReclaimMilliseconds = summarizeValues(durations[trace.Destroy])
 	return report

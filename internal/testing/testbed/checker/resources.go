@@ -11,7 +11,9 @@ import (
 // of it. PeakMegabytes also covers the others. CPU time includes answering the testbed's status requests.
 type ResourceReport struct {
 	BytesPerSecond Distribution `json:"bytes_sent_per_second_per_host"`
-	// BytesPerSecondBySitePair sums both directions. Keys have the form "a/b".
+	// FramesPerSecond includes heartbeats. It is 0 for daemons that do not count frames.
+	FramesPerSecond Distribution `json:"frames_sent_per_second_per_host"`
+	// BytesPerSecondBySitePair sums both directions, and omits depots. Keys have the form "a/b".
 	BytesPerSecondBySitePair map[string]float64 `json:"bytes_per_second_by_site_pair"`
 	ResidentMegabytes        Distribution       `json:"resident_mb"`
 	PeakMegabytes            Distribution       `json:"peak_resident_mb"`
@@ -31,7 +33,8 @@ type RangeCount struct {
 
 func (r *run) measureResources() ResourceReport {
 	report := ResourceReport{BytesPerSecondBySitePair: map[string]float64{}, Counters: map[string]int64{}}
-	var byteRates, residentSizes, peakSizes, cpuShares []float64
+	var byteRates, frameRates, residentSizes, peakSizes, cpuShares []float64
+	isDepot := func(site string) bool { return slices.Contains(r.header.Depots.Sites, site) }
 	for _, h := range r.hosts {
 		if len(h.resources) == 0 {
 			continue
@@ -43,12 +46,13 @@ func (r *run) measureResources() ResourceReport {
 			continue
 		}
 		byteRates = append(byteRates, float64(last.Status.BytesSent-first.Status.BytesSent)/seconds)
+		frameRates = append(frameRates, float64(last.Status.FramesSent-first.Status.FramesSent)/seconds)
 		residentSizes = append(residentSizes, float64(last.Usage.ResidentBytes)/1e6)
 		cpuShares = append(cpuShares, 100*(last.Usage.CPUTime-first.Usage.CPUTime).Seconds()/seconds)
 		report.RangeCountBefore = max(report.RangeCountBefore, first.Status.RangeCount)
 		report.RangeCountAfter = max(report.RangeCountAfter, last.Status.RangeCount)
 		for site, byteCount := range last.Status.BytesSentBySite {
-			if site != h.Site && site != "" {
+			if site != h.Site && site != "" && !isDepot(site) && !isDepot(h.Site) {
 				pair := min(site, h.Site) + "/" + max(site, h.Site)
 				report.BytesPerSecondBySitePair[pair] += float64(byteCount-first.Status.BytesSentBySite[site]) / seconds
 			}
@@ -58,6 +62,7 @@ func (r *run) measureResources() ResourceReport {
 		}
 	}
 	report.BytesPerSecond = summarizeValues(byteRates)
+	report.FramesPerSecond = summarizeValues(frameRates)
 	report.ResidentMegabytes = summarizeValues(residentSizes)
 	report.PeakMegabytes = summarizeValues(peakSizes)
 	report.CPUPercent = summarizeValues(cpuShares)

@@ -20,8 +20,10 @@ const temporaryPrefix = "ringlet-testbed-"
 
 // Config describes a cluster. CIDR, Founders and NetworkMode are required.
 type Config struct {
-	CIDR        netip.Prefix
-	Founders    []trace.Host
+	CIDR     netip.Prefix
+	Founders []trace.Host
+	// Depots needs network.ModeProxy, on one machine.
+	Depots      trace.Depots
 	NetworkMode network.Mode
 	// SiteDelay is the one-way delay between sites. It needs network.ModeProxy.
 	SiteDelay time.Duration

@@ -91,7 +91,10 @@ func (c *Cluster) createNetwork() (err error) {
 		layout = loopbackLayout
 		c.cleanups = append(c.cleanups, reservation.Close)
 	}
-	layout.IsProxied = c.config.NetworkMode == network.ModeProxy
+	if depotCount := len(c.config.Depots.Sites); depotCount > 0 && c.config.IsMultiMachine() {
+		return fmt.Errorf("the %d depots of the trace need one machine, because the proxy identifies a host by its address", depotCount)
+	}
+	layout.IsProxied, layout.Depots = c.config.NetworkMode == network.ModeProxy, c.config.Depots
 	c.topology = topology.New(layout)
 	if c.network, err = network.New(c.config.NetworkMode, c.topology, c.config.SiteDelay); err != nil {
 		return err

@@ -120,6 +120,9 @@ func (o *runOptions) runTrace(command *cobra.Command, source trace.Source) error
 			logger.Print(describeFault(fault))
 		}
 	}
+	if len(source.Header().Depots.Sites) > 0 && !command.Flags().Changed("network") {
+		o.config.Cluster.NetworkMode = network.ModeProxy
+	}
 	driver, err := replay.NewDriver(o.config, source)
 	if err != nil {
 		return err

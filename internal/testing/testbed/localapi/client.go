@@ -27,6 +27,8 @@ type Status struct {
 	OwnedCount      int              `json:"owned_count,omitempty"`
 	FreeCount       int              `json:"free_count,omitempty"`
 	MemberCount     int              `json:"member_count,omitempty"`
+	LinkCount       int              `json:"link_count,omitempty"`
+	FramesSent      int64            `json:"frames_sent,omitempty"`
 	BytesSent       int64            `json:"bytes_sent,omitempty"`
 	BytesSentBySite map[string]int64 `json:"bytes_sent_by_site,omitempty"`
 	Counters        map[string]int64 `json:"counters,omitempty"`

@@ -36,6 +36,9 @@ func New(mode Mode, hosts *topology.Topology, siteDelay time.Duration) (Network,
 	if siteDelay != 0 && mode != ModeProxy {
 		return nil, fmt.Errorf("site delay %v needs network mode %q, got %q", siteDelay, ModeProxy, mode)
 	}
+	if len(hosts.Depots().Sites) > 0 && mode != ModeProxy {
+		return nil, fmt.Errorf("a trace with depots needs network mode %q, got %q", ModeProxy, mode)
+	}
 	switch mode {
 	case ModeNftables:
 		return newFirewall(hosts)

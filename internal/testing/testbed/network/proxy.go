@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,9 +27,11 @@ const (
 type proxy struct {
 	hosts     *topology.Topology
 	siteDelay time.Duration
-	ctx       context.Context
-	cancel    context.CancelFunc
-	relays    sync.WaitGroup
+	// depots is indexed by site, and never changes.
+	depots map[string]*depotLinks
+	ctx    context.Context
+	cancel context.CancelFunc
+	relays sync.WaitGroup
 
 	mutex       sync.RWMutex
 	partition   topology.Partition
@@ -44,8 +47,12 @@ type segment struct {
 
 func newProxy(hosts *topology.Topology, siteDelay time.Duration) *proxy {
 	ctx, cancel := context.WithCancel(context.Background())
+	depots, rate := map[string]*depotLinks{}, hosts.Depots().KilobitsPerSecond
+	for _, site := range hosts.Depots().Sites {
+		depots[site] = &depotLinks{depotLink{kilobitsPerSecond: rate}, depotLink{kilobitsPerSecond: rate}}
+	}
 	return &proxy{
-		hosts: hosts, siteDelay: siteDelay, ctx: ctx, cancel: cancel,
+		hosts: hosts, siteDelay: siteDelay, depots: depots, ctx: ctx, cancel: cancel,
 		changed: make(chan struct{}), isListening: map[netip.AddrPort]bool{},
 	}
 }
@@ -93,11 +100,12 @@ func (p *proxy) Close() error {
 // waitForLink blocks until packets pass from source to destination. It returns
 // false if ctx ends first.
 func (p *proxy) waitForLink(ctx context.Context, source, destination topology.Host) bool {
+	isBetweenDepots := source.Site != destination.Site && p.depots[source.Site] != nil && p.depots[destination.Site] != nil
 	for {
 		p.mutex.RLock()
 		isBlocked, changed := p.partition.IsBlocked(source, destination), p.changed
 		p.mutex.RUnlock()
-		if !isBlocked {
+		if !isBlocked && !isBetweenDepots {
 			return true
 		}
 		select {
@@ -163,6 +171,26 @@ func readSegments(ctx context.Context, connection net.Conn, segments chan<- segm
 	}
 }
 
+// writeSegment ignores a failure, which reaches source as the end of the opposite stream.
+func (p *proxy) writeSegment(connection net.Conn, data []byte, source, destination topology.Host) {
+	var link *depotLink
+	if depot := p.depots[source.Site]; depot != nil {
+		link = &depot.outbound
+	} else if depot = p.depots[destination.Site]; depot != nil {
+		link = &depot.inbound
+	}
+	if link == nil || source.Site == destination.Site {
+		_, _ = connection.Write(data)
+		return
+	}
+	for packet := range slices.Chunk(data, packetBytes) {
+		link.transmitPacket(len(packet))
+		if _, err := connection.Write(packet); err != nil {
+			return
+		}
+	}
+}
+
 // deliverSegments returns when the end of the stream has crossed the link.
 func (p *proxy) deliverSegments(ctx context.Context, segments <-chan segment, connection net.Conn, source, destination topology.Host) {
 	for {
@@ -172,8 +200,7 @@ func (p *proxy) deliverSegments(ctx context.Context, segments <-chan segment, co
 			if !p.waitForLink(ctx, source, destination) || len(next.data) == 0 {
 				return
 			}
-			// A failure reaches the source as the end of the opposite stream.
-			_, _ = connection.Write(next.data)
+			p.writeSegment(connection, next.data, source, destination)
 		case <-ctx.Done():
 			return
 		}

@@ -22,7 +22,8 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, faultTimeout)
 	defer cancel()
-	record := history.Record{Op: event.Op, Host: h.name, At: event.scheduled, Detail: &history.Detail{Site: event.Site}}
+	record := history.Record{Op: event.Op, Host: h.name, Container: event.Container, At: event.scheduled}
+	record.Detail = &history.Detail{Site: event.Site}
 	sent := d.clock.getElapsed()
 	err := h.performFault(ctx, event)
 	isStart := event.Op == trace.Restart || event.Op == trace.Reboot || event.Op == trace.Join || event.Op == trace.Upgrade
@@ -37,7 +38,7 @@ func (h *hostDriver) applyFault(event scheduledEvent) {
 	d.recordFault(record, sent)
 	if isStart && err == nil {
 		h.setState(running)
-		d.observers.Go(h.verifyAfterStart)
+		d.observers.Go(func() { h.verifyAfterStart(event.Container) })
 	}
 }
 
@@ -186,8 +187,11 @@ func (h *hostDriver) retryLeave() {
 
 // verifyAfterStart records what a started daemon holds, once it serves, and
 // repeats the releases that it missed.
-func (h *hostDriver) verifyAfterStart() {
+func (h *hostDriver) verifyAfterStart(firstContainer string) {
 	if h.recordServing(h.driver.ctx) {
+		if firstContainer != "" {
+			h.submitRequest(history.Record{Op: trace.Allocate, Host: h.name, Container: firstContainer, At: h.driver.clock.getElapsed()})
+		}
 		h.recordListing()
 		h.sender.releaseContainers(false)
 	}

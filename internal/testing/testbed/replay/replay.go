@@ -90,7 +90,7 @@ type Driver struct {
 // NewDriver prepares a run of source. The caller must call Close.
 func NewDriver(config Config, source trace.Source) (*Driver, error) {
 	header := source.Header()
-	config.Cluster.CIDR, config.Cluster.Founders = header.CIDR, header.Hosts
+	config.Cluster.CIDR, config.Cluster.Founders, config.Cluster.Depots = header.CIDR, header.Hosts, header.Depots
 	for _, burst := range header.Bursts {
 		config.Cluster.DedicatedHosts = append(config.Cluster.DedicatedHosts, burst.Hosts...)
 	}

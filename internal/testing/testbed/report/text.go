@@ -47,6 +47,8 @@ func FormatText(result *checker.Report) string {
 	}
 	b.addLifecycle(result)
 	b.addResources(result.Resources)
+	b.addDistribution("load of a depot's link, %", result.Depots.LinkLoadPercent)
+	b.addDistribution("links of a depot's host", result.Depots.LinksPerHost)
 	b.addVerdicts(result)
 	return string(b.text)
 }
@@ -122,6 +124,7 @@ func (b *textBuilder) addLifecycle(result *checker.Report) {
 	b.addDistribution("restart to serving, ms", lifecycle.RestartMilliseconds)
 	b.addDistribution("reboot to serving, ms", lifecycle.RebootMilliseconds)
 	b.addDistribution("join to serving, ms", lifecycle.JoinMilliseconds)
+	b.addDistribution("join to first address, ms", lifecycle.FirstAddressMilliseconds)
 	b.addDistribution("leave, ms", lifecycle.LeaveMilliseconds)
 	b.addDistribution("destroy to reclaim, ms", lifecycle.ReclaimMilliseconds)
 	b.addDistribution("record to last host, ms", result.PropagationMilliseconds)
@@ -142,6 +145,7 @@ func (b *textBuilder) addResources(resources checker.ResourceReport) {
 	b.addLine("\nResources in the measured phase")
 	b.addRow("ranges", "%d before, %d after", resources.RangeCountBefore, resources.RangeCountAfter)
 	b.addDistribution("sent per host, B/s", resources.BytesPerSecond)
+	b.addDistribution("frames per host and second", resources.FramesPerSecond)
 	if len(resources.BytesPerSecondBySitePair) > 0 {
 		b.addRow("sent per site pair, B/s", "%s", formatMap("%s %.0f", resources.BytesPerSecondBySitePair))
 	}

@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+
+	"ringlet/internal/testing/testbed/trace"
 )
 
 // seedsPerSite lets a joiner reach its own site even if some seeds are down.
@@ -34,6 +36,8 @@ type Layout struct {
 	DedicatedHosts []string
 	// IsProxied makes hosts advertise the port after their daemon's.
 	IsProxied bool
+	// Depots have no seeds, and the network limits their links.
+	Depots trace.Depots
 }
 
 // Host is the location of one daemon.
@@ -69,6 +73,9 @@ func New(layout Layout) *Topology {
 		slotCounts:     make([]int, len(layout.Machines)),
 	}
 }
+
+// Depots returns those of the layout.
+func (t *Topology) Depots() trace.Depots { return t.layout.Depots }
 
 // AddHost assigns a location to a host. A name that was used before keeps its
 // location, like a machine that is reinstalled.
@@ -160,14 +167,14 @@ func (t *Topology) FindByAddress(address netip.Addr) (Host, bool) {
 	return t.hosts[index], true
 }
 
-// SelectSeeds returns the endpoints of the oldest remaining hosts of each site.
+// SelectSeeds returns the endpoints of the oldest remaining hosts of each site that is no depot.
 func (t *Topology) SelectSeeds() []string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	var seeds []string
 	countBySite := map[string]int{}
 	for _, host := range t.hosts {
-		if !t.hasDeparted[host.Name] && countBySite[host.Site] < seedsPerSite {
+		if !t.hasDeparted[host.Name] && countBySite[host.Site] < seedsPerSite && !slices.Contains(t.layout.Depots.Sites, host.Site) {
 			countBySite[host.Site]++
 			seeds = append(seeds, host.Advertise.String())
 		}

@@ -84,6 +84,13 @@ type Burst struct {
 	HasFloors bool `json:"floors,omitempty"`
 }
 
+// Depots are small sites that reach only the sites that are no depots. All hosts of one depot share its link.
+type Depots struct {
+	Sites []string `json:"sites"`
+	// KilobitsPerSecond is the rate of each direction of each link.
+	KilobitsPerSecond int `json:"kbit_per_second"`
+}
+
 // Header is the first line of a trace. Only CIDR and Hosts are required.
 type Header struct {
 	CIDR  netip.Prefix `json:"cidr"`
@@ -93,14 +100,16 @@ type Header struct {
 	// End extends the run beyond the last event.
 	End    Milliseconds `json:"end_ms,omitempty"`
 	Bursts []Burst      `json:"bursts,omitempty"`
+	Depots Depots       `json:"depots,omitzero"`
 }
 
 // Event is one request or fault.
 type Event struct {
-	At        Milliseconds `json:"at_ms"`
-	Op        Op           `json:"op"`
-	Host      string       `json:"host,omitempty"`
-	Container string       `json:"container,omitempty"`
+	At   Milliseconds `json:"at_ms"`
+	Op   Op           `json:"op"`
+	Host string       `json:"host,omitempty"`
+	// The Container of a join, if any, starts as soon as the host serves.
+	Container string `json:"container,omitempty"`
 	// Address makes an allocate event claim that specific address.
 	Address netip.Addr `json:"address,omitzero"`
 	// IsConfigured claims Address as an import does, so that it may leave the host after its release.

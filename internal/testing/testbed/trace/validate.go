@@ -26,6 +26,9 @@ func newValidator(header Header) (*validator, error) {
 	if len(header.Hosts) == 0 {
 		return nil, errors.New(`header needs at least one entry in "hosts"`)
 	}
+	if rate := header.Depots.KilobitsPerSecond; len(header.Depots.Sites) > 0 && rate <= 0 {
+		return nil, fmt.Errorf(`"depots" needs a positive "kbit_per_second", got %d`, rate)
+	}
 	v := &validator{isPresent: map[string]bool{}, hasSnapshot: map[string]bool{}}
 	for _, host := range header.Hosts {
 		if err := v.addHost(host.Name, host.Site); err != nil {

@@ -120,6 +120,11 @@ func (g *Generator) replaceHost(departing *host, isDestroyed bool) {
 	joining := g.createHost(departing.Site)
 	joining.demand = departing.demand
 	g.emitEvent(trace.Event{Op: trace.Join, Host: joining.Name, Site: joining.Site})
+	g.scheduleAdmission(joining)
+}
+
+// scheduleAdmission gives a host that joins now its share of the starts, once it has had time to be admitted.
+func (g *Generator) scheduleAdmission(joining *host) {
 	g.scheduleAction(g.now+admissionAllowance, func() {
 		g.hosts = append(g.hosts, joining)
 		g.indexDemands()

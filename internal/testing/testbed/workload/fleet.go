@@ -33,6 +33,7 @@ type host struct {
 
 // fleet is the set of hosts that receive containers.
 type fleet struct {
+	// sites omits the depots.
 	sites             []string
 	hosts             []*host
 	cumulativeDemands []int64
@@ -44,6 +45,7 @@ type fleet struct {
 func (g *Generator) createFounders() {
 	p := g.parameters
 	g.nameCounts = map[string]int{}
+	depotHosts := g.createDepots()
 	var remainingWeight float64
 	for _, weight := range p.SiteWeights {
 		remainingWeight += weight
@@ -51,14 +53,16 @@ func (g *Generator) createFounders() {
 	for index, weight := range p.SiteWeights {
 		site := string(rune('a' + index))
 		g.sites = append(g.sites, site)
-		remainingCount, laterSiteCount := p.HostCount-len(g.hosts), len(p.SiteWeights)-index-1
+		remainingCount, laterSiteCount := p.HostCount-len(depotHosts)-len(g.hosts), len(p.SiteWeights)-index-1
 		count := int(math.Round(float64(remainingCount) * weight / remainingWeight))
 		remainingWeight -= weight
 		for range max(1, min(count, remainingCount-laterSiteCount)) {
-			founder := g.createHost(site)
-			g.hosts = append(g.hosts, founder)
-			g.header.Hosts = append(g.header.Hosts, founder.Host)
+			g.hosts = append(g.hosts, g.createHost(site))
 		}
+	}
+	g.hosts = append(g.hosts, depotHosts...)
+	for _, founder := range g.hosts {
+		g.header.Hosts = append(g.header.Hosts, founder.Host)
 	}
 	if p.HotSiteShare > 0 && len(g.sites) > 1 {
 		g.concentrateDemand(g.sites[len(g.sites)-1], p.HotSiteShare)

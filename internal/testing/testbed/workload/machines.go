@@ -27,8 +27,11 @@ const (
 // in turn, as a multi-machine run does.
 func (g *Generator) listMachineHosts(machineIndex int, sites []string) []*host {
 	return slices.DeleteFunc(slices.Clone(g.hosts), func(member *host) bool {
+		if !slices.Contains(sites, member.Site) {
+			return true
+		}
 		machineCount := max(1, int(g.parameters.SiteWeights[slices.Index(g.sites, member.Site)]))
-		return !slices.Contains(sites, member.Site) || member.indexInSite%machineCount != machineIndex
+		return member.indexInSite%machineCount != machineIndex
 	})
 }
 

@@ -43,6 +43,10 @@ type Parameters struct {
 	HostCount int
 	// SiteWeights are the relative sizes of the sites, which are named a, b, c...
 	SiteWeights []float64
+	// DepotCount further sites of up to MaxDepotHostCount founders each reach only those sites.
+	DepotCount             int // scaled
+	MaxDepotHostCount      int
+	DepotKilobitsPerSecond int
 	// CIDR defaults to the block that gives each host about AddressesPerHost.
 	CIDR             netip.Prefix
 	AddressesPerHost int
@@ -107,6 +111,10 @@ type Parameters struct {
 	FragmentCount          int // scaled
 	ShouldReleaseFragments bool
 
+	// StableShare of the block and of the starts has addresses that move between hosts, and JoinShare of
+	// HostCount joins within a minute. Only the scripts of a large fleet use them.
+	StableShare, JoinShare float64
+
 	// script, if set, schedules the whole trace.
 	script func(*Generator)
 	// ShouldOmitMassFailure gives the baseline of a script with a mass failure.
@@ -144,6 +152,11 @@ func (p Parameters) validateRanges() error {
 		requireRange("an entry of site-weights", weight, 1e-6, 1e6)
 	}
 	requireRange("hosts", float64(p.HostCount), float64(len(p.SiteWeights)), trace.MaxHostCount/2)
+	requireRange("depots", float64(p.DepotCount), 0, FleetHostCount)
+	requireRange("max-depot-hosts", float64(p.MaxDepotHostCount), 1, 1000)
+	requireRange("depot-kbit", float64(p.DepotKilobitsPerSecond), 1, maxCount)
+	requireRange("stable-share", p.StableShare, 0, 0.25)
+	requireRange("join-share", p.JoinShare, 0, 1)
 	requireRange("fill", p.Fill, 0, 1)
 	requireRange("addresses-per-host", float64(p.AddressesPerHost), 4, 1<<16)
 	requireRange("peak-fill", p.PeakFill, 0, 2)

@@ -16,23 +16,25 @@ type Preset struct {
 // NewFleetParameters returns the steady workload of the reference fleet.
 func NewFleetParameters() Parameters {
 	return Parameters{
-		Seed:                1,
-		HostCount:           FleetHostCount,
-		SiteWeights:         []float64{3, 2, 1},
-		AddressesPerHost:    582,
-		Fill:                0.5,
-		StartHostInterval:   10 * time.Second,
-		BurstCount:          1,
-		Duration:            time.Minute,
-		StartsPerMinute:     40_000,
-		WarmUpPerSecond:     18_000,
-		RestTime:            5 * time.Second,
-		DeparturesPerHour:   50,
-		SplitDuration:       20 * time.Second,
-		BurstHostCount:      200,
-		BurstContainerCount: 500,
-		BurstFreeLimit:      100,
-		DonorFaultCount:     180,
+		Seed:                   1,
+		HostCount:              FleetHostCount,
+		SiteWeights:            []float64{3, 2, 1},
+		MaxDepotHostCount:      16,
+		DepotKilobitsPerSecond: 512,
+		AddressesPerHost:       582,
+		Fill:                   0.5,
+		StartHostInterval:      10 * time.Second,
+		BurstCount:             1,
+		Duration:               time.Minute,
+		StartsPerMinute:        40_000,
+		WarmUpPerSecond:        18_000,
+		RestTime:               5 * time.Second,
+		DeparturesPerHour:      50,
+		SplitDuration:          20 * time.Second,
+		BurstHostCount:         200,
+		BurstContainerCount:    500,
+		BurstFreeLimit:         100,
+		DonorFaultCount:        180,
 	}
 }
 
@@ -145,6 +147,30 @@ func ListPresets() []Preset {
 	})
 	addPreset("lost-site", "a site is destroyed, and its space returns while hosts leave and join", func(p *Parameters) {
 		p.script, p.DeparturesPerHour = (*Generator).scheduleLostSiteScript, 720
+	})
+	withLargeFleet := func(script func(*Generator), siteWeights ...float64) func(*Parameters) {
+		return func(p *Parameters) {
+			p.script, p.HostCount, p.SiteWeights, p.AddressesPerHost = script, LargeFleetHostCount, siteWeights, 65
+			p.StartsPerMinute, p.StableShare, p.JoinShare = 2000*60*FleetHostCount/LargeFleetHostCount, 0.03, 0.1
+			p.BurstHostCount, p.BurstDuration = 22, 10*time.Second
+		}
+	}
+	zoneWeights := []float64{30, 24, 19, 15, 12, 10, 8, 7}
+	addPreset("zones", "16,000 hosts in 8 zones, 80% to 92% full, with a burst, moving addresses and a mass join",
+		withLargeFleet((*Generator).scheduleLargeFleetScript, zoneWeights...))
+	addPreset("zones-faults", "zones with a mass failure during the burst and a split during the mass join",
+		withLargeFleet((*Generator).scheduleLargeFleetFaultsScript, zoneWeights...))
+	addPreset("depots", "the load of zones, in 3 data centres and 300 depots on thin links",
+		withLargeFleet((*Generator).scheduleLargeFleetScript, 3, 2, 1), func(p *Parameters) { p.DepotCount = 34 })
+	addPreset("holdout", "16,000 hosts under another load, for final figures only: never tune to it",
+		withLargeFleet((*Generator).scheduleHoldoutScript, 11, 5, 3, 1, 1), func(p *Parameters) {
+			p.DepotCount, p.MaxDepotHostCount, p.DepotKilobitsPerSecond, p.StableShare = 15, 9, 1000, 0.05
+			p.StartHostShare, p.StartHostInterval = 0.3, 7*time.Second
+			p.BurstHostCount, p.BurstContainerCount, p.BurstDuration = 56, 120, 4*time.Second
+		})
+	addPreset("small-sites", "100 idle one-host depots, whose links are all cut for 10 s", func(p *Parameters) {
+		p.script, p.HostCount, p.SiteWeights = (*Generator).scheduleSmallSitesScript, 109, []float64{1, 1, 1}
+		p.DepotCount, p.MaxDepotHostCount, p.AddressesPerHost = FleetHostCount, 1, 65
 	})
 	return presets
 }

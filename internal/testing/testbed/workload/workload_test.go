@@ -35,7 +35,8 @@ func generateEvents(t *testing.T, parameters Parameters) (trace.Header, []trace.
 
 func TestPresetsAreValidAndDeterministic(t *testing.T) {
 	for _, preset := range ListPresets() {
-		for _, preset.Parameters.HostCount = range []int{3, 7} {
+		siteCount := len(preset.Parameters.SiteWeights)
+		for _, preset.Parameters.HostCount = range []int{siteCount, siteCount + 4} {
 			_, first := generateEvents(t, preset.Parameters)
 			_, second := generateEvents(t, preset.Parameters)
 			require.Equal(t, first, second, preset.Name)
