@@ -3,6 +3,8 @@ package containers
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,24 +37,10 @@ func requireSingleHolder(t *testing.T, network string) {
 		local.waitUntilServing()
 	}
 	loser.startContainer()
-	var status api.Status
-	require.NoError(t, loser.getJSON(api.StatusPath, &status))
-	loser.stopWithSignal(os.Kill)
-	waitForSuccess(t, owner.formatCommand("reclaim", status.HostID, "--destroyed")...)
-	waitForSuccess(t, owner.formatCommand("allocate", "probe", "--address", loser.containerAddress)...)
-	owner.runRinglet("release", "probe")
-	owner.startContainer("--ip", loser.containerAddress)
-
-	loser.process = startProcess(t, loser.arguments...)
-	readAlarms := func(local *routedHost) string {
-		var overview api.Overview
-		_ = local.getJSON(api.OverviewPath, &overview) // The daemon may be starting.
-		return fmt.Sprint(overview.Conflicts)
-	}
-	waitUntil(t, "the duplicate is disconnected", func() bool { return strings.Contains(readAlarms(loser), "interface down") })
+	createDuplicate(loser.host, owner, loser.containerAddress)
 	for _, local := range []*routedHost{owner, loser} {
-		require.Contains(t, readAlarms(local), owner.containerID)
-		require.Contains(t, readAlarms(local), loser.containerID)
+		require.Contains(t, local.readAlarms(), owner.containerID)
+		require.Contains(t, local.readAlarms(), loser.containerID)
 	}
 	require.NotContains(t, loser.runPodman("exec", loser.containerID, "ip", "link", "show", "eth0"), "UP")
 	require.Contains(t, owner.runPodman("exec", owner.containerID, "ip", "link", "show", "eth0"), "LOWER_UP")
@@ -64,5 +52,57 @@ func requireSingleHolder(t *testing.T, network string) {
 		waitForSuccess(t, loser.namespace.Command("busybox", "ping", "-c", "1", "-W", "1", owner.containerAddress).Args...)
 	}
 	loser.removeContainer()
-	waitUntil(t, "the alarm ends", func() bool { return readAlarms(loser) == "[]" })
+	waitUntil(t, "the alarm ends", func() bool { return loser.readAlarms() == "[]" })
+}
+
+// Docker tells its IPAM driver no namespace, so the scan must locate the container.
+func TestDuplicateDockerContainerLosesItsInterface(t *testing.T) {
+	runIsolated(t, slices.Concat([]string{"dockerd", "docker"}, containerdPrograms, podmanPrograms), func() {
+		configurePodman(t)
+		require.NoError(t, os.RemoveAll(rootFilesystem)) // startContainerd creates it again.
+		startContainerd(t)
+		createSwitch(t)
+		flags := []string{"--install-routes", "all", "--cidr", fleetBlock, "--join", routedSeeds}
+		owner := startRoutedHost(t, 1, flags...)
+		startRoutedHost(t, 2, flags...)
+		loser := startHost(t, nil, append(flags, "--docker", "--scan", "all", "--name", "docker", "--listen", routerAddress+":6790")...)
+		runCommand(t, "ln", "-s", "/run/docker.sock", "/run/docker.pid", filepath.Dir(loser.runtimeDirectory))
+		owner.runRinglet("init")
+		loser.waitUntilServing()
+		owner.writeNetwork(owner.address, vethNetwork)
+		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
+		waitForSuccess(t, "docker", "load", "--input", imageArchive)
+		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "routing.md", "## Docker"), "\n"))
+		startDockerContainer := func() string { return runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName) }
+		duplicateID, otherID := startDockerContainer(), startDockerContainer()
+
+		createDuplicate(loser, owner, parseProbe(t, runCommand(t, "docker", "exec", duplicateID, "sh", "-c", probeScript)))
+		require.NotContains(t, runCommand(t, "docker", "exec", duplicateID, "ip", "link", "show", "eth0"), "UP")
+		require.Contains(t, runCommand(t, "docker", "exec", otherID, "ip", "link", "show", "eth0"), "LOWER_UP")
+		require.Contains(t, owner.runPodman("exec", owner.containerID, "ip", "link", "show", "eth0"), "LOWER_UP")
+		runCommand(t, "docker", "rm", "--force", duplicateID, otherID)
+		dockerd.stopWithSignal(os.Interrupt)
+		owner.removeContainer()
+	})
+}
+
+// createDuplicate declares loser destroyed while its container with address runs, and starts a container
+// with that address on owner. It returns once the restarted daemon of loser has disconnected its own.
+func createDuplicate(loser *host, owner *routedHost, address string) {
+	t := loser.t
+	var status api.Status
+	require.NoError(t, loser.getJSON(api.StatusPath, &status))
+	loser.stopWithSignal(os.Kill)
+	waitForSuccess(t, owner.formatCommand("reclaim", status.HostID, "--destroyed")...)
+	waitForSuccess(t, owner.formatCommand("allocate", "probe", "--address", address)...)
+	owner.runRinglet("release", "probe")
+	owner.startContainer("--ip", address)
+	loser.process = startProcess(t, loser.arguments...)
+	waitUntil(t, "the duplicate is disconnected", func() bool { return strings.Contains(loser.readAlarms(), "interface down") })
+}
+
+func (h *host) readAlarms() string {
+	var overview api.Overview
+	_ = h.getJSON(api.OverviewPath, &overview) // The daemon may be starting.
+	return fmt.Sprint(overview.Conflicts)
 }

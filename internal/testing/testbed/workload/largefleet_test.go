@@ -47,9 +47,10 @@ func TestLargeFleetLoadHasTheTargetShape(t *testing.T) {
 		isLive, holders, opCounts := map[string]bool{}, map[netip.Addr]string{}, map[trace.Op]int{}
 		minFill, maxFill, moveCount := 1.0, 0.0, 0
 		for _, event := range events {
-			if event.Op == trace.Release {
+			switch event.Op {
+			case trace.Release:
 				delete(isLive, event.Container)
-			} else if event.Op == trace.Allocate {
+			case trace.Allocate:
 				isLive[event.Container] = true
 			}
 			if event.Address.IsValid() {
