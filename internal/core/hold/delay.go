@@ -44,16 +44,17 @@ func (t *Table) ResumeReuseDelay(offsets *block.Set, now, remainingTime time.Dur
 
 // ExpireReuseDelays ends the delays that are over at the loop time now. It must precede a read of the tiers.
 func (t *Table) ExpireReuseDelays(now time.Duration) {
-	for queue := &t.delays; len(queue.elements) > 0; queue.elements = queue.elements[1:] {
-		if oldest := queue.elements[0]; t.isCurrent(oldest) {
-			if oldest.endsAt > now {
-				return
-			}
+	queue := &t.delays
+	for ; len(queue.elements) > 0 && queue.elements[0].endsAt <= now; queue.elements = queue.elements[1:] {
+		oldest := queue.elements[0]
+		isLatest := queue.removeNumber(oldest)
+		if isLatest {
 			t.RemoveHold(ReuseDelay, oldest.offset)
 		}
-		queue.forgetNumber(queue.elements[0])
 	}
-	t.delays.elements, t.delays.numbers = nil, nil // A map never shrinks.
+	if len(queue.elements) == 0 {
+		queue.elements, queue.numbers = nil, nil // A map never shrinks.
+	}
 }
 
 // ListReuseDelays iterates over the delayed members of offsets and the ends of their delays, earliest first.
@@ -86,7 +87,7 @@ func (t *Table) FindLeastRecentlyReleased(offsets *block.Set) (_ block.Offset, i
 			first--
 			elements[first] = skipped
 		} else {
-			t.delays.forgetNumber(skipped)
+			t.delays.removeNumber(skipped)
 		}
 	}
 	t.delays.elements = elements[first:]
@@ -109,9 +110,11 @@ func (t *Table) isCurrent(element delay) bool {
 	return t.held[ReuseDelay].Contains(element.offset) && t.delays.numbers[element.offset] == element.number
 }
 
-// forgetNumber precedes the removal of element.
-func (q *delayQueue) forgetNumber(element delay) {
-	if q.numbers[element.offset] == element.number {
+// removeNumber precedes the removal of element, and reports whether no later one has its offset.
+func (q *delayQueue) removeNumber(element delay) (isLatest bool) {
+	isLatest = q.numbers[element.offset] == element.number
+	if isLatest {
 		delete(q.numbers, element.offset)
 	}
+	return isLatest
 }

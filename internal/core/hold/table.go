@@ -60,17 +60,23 @@ func (t *Table) AddHold(reason Reason, offset block.Offset) {
 		}
 	}
 	t.held[reason].Add(offset)
-	if rules[reason].Tier == TierNever {
-		t.moveToTier(offset, TierNever)
-	} else {
-		t.moveToTier(offset, t.GetTier(offset))
+	for tier := range rules[reason].Tier {
+		if t.removeFree(tier, offset) {
+			t.addFree(rules[reason].Tier, offset)
+			return
+		}
 	}
 }
 
 // RemoveHold ends the hold of reason on offset, if there is one.
 func (t *Table) RemoveHold(reason Reason, offset block.Offset) {
-	t.held[reason].Remove(offset)
-	t.moveToTier(offset, t.GetTier(offset))
+	if !t.held[reason].CheckedRemove(offset) {
+		return
+	}
+	if tier := t.getTier(offset); tier < rules[reason].Tier {
+		t.removeFree(rules[reason].Tier, offset)
+		t.addFree(tier, offset)
+	}
 }
 
 // AddHolds holds offsets for reason, which must not be Allocated.
@@ -108,8 +114,8 @@ func (t *Table) DisownSpan(span block.Span) {
 		}
 	}
 	for tier := range t.free {
+		t.freeCounts[tier] -= t.free[tier].CountInSpan(span)
 		t.free[tier].RemoveSpan(span)
-		t.freeCounts[tier] = t.free[tier].Count()
 	}
 }
 
@@ -127,15 +133,15 @@ func (t *Table) FindRefusal(offset block.Offset, request NamedRequest) (_ Reason
 func (t *Table) FilterTransferable(offsets *block.Set, limit TransferAccess) *block.Set {
 	transferable := offsets.CopyIntersection(&t.owned)
 	for reason := range ReasonCount {
-		if rules[reason].Transfer > limit {
+		if rules[reason].Transfer > limit && !t.held[reason].IsEmpty() {
 			transferable.Subtract(&t.held[reason])
 		}
 	}
 	return transferable
 }
 
-// GetTier returns the highest Rule.Tier of the holds on offset, or TierNever if the host does not own it.
-func (t *Table) GetTier(offset block.Offset) Tier {
+// getTier returns the highest Rule.Tier of the holds on offset, or TierNever if the host does not own it.
+func (t *Table) getTier(offset block.Offset) Tier {
 	tier := TierReady
 	for reason := range ReasonCount {
 		if t.HasHold(reason, offset) {
@@ -149,20 +155,20 @@ func (t *Table) GetTier(offset block.Offset) Tier {
 	return tier
 }
 
-// moveToTier updates the index of free addresses for offset.
-func (t *Table) moveToTier(offset block.Offset, destination Tier) {
-	if destination != TierNever {
-		if !t.free[destination].CheckedAdd(offset) {
-			return
-		}
-		t.freeCounts[destination]++
+// addFree does nothing for TierNever, which has no index.
+func (t *Table) addFree(tier Tier, offset block.Offset) {
+	if tier != TierNever {
+		t.free[tier].Add(offset)
+		t.freeCounts[tier]++
 	}
-	for tier := range TierNever {
-		if tier != destination && t.freeCounts[tier] > 0 && t.free[tier].CheckedRemove(offset) {
-			t.freeCounts[tier]--
-			return
-		}
+}
+
+func (t *Table) removeFree(tier Tier, offset block.Offset) (wasInTier bool) {
+	wasInTier = tier != TierNever && t.freeCounts[tier] > 0 && t.free[tier].CheckedRemove(offset)
+	if wasInTier {
+		t.freeCounts[tier]--
 	}
+	return wasInTier
 }
 
 // indexOffsets updates the index of free addresses for a set of any size, such as a reservation of half a block.
