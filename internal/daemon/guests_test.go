@@ -67,7 +67,7 @@ func TestAddressOfAGuestWhoseProcessorStallsInItsFirstScanStaysGated(t *testing.
 	if isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsReading: true, IsCurrent: true}); !isGated {
 		violation = errors.New("the address passes the gate")
 	}
-	knownbug.ExpectFailure(t, "N274", violation)
+	knownbug.ExpectFailure(t, "N274", violation, "the address passes the gate")
 }
 
 func TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated(t *testing.T) {
@@ -75,7 +75,7 @@ func TestAddressOfAGuestThatHasHadAReceiveBacklogInEveryScanStaysGated(t *testin
 	if isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsReading: true}); !isGated {
 		violation = errors.New("the address passes the gate")
 	}
-	knownbug.ExpectFailure(t, "N256", violation)
+	knownbug.ExpectFailure(t, "N256", violation, "the address passes the gate")
 }
 
 func TestGuestThatMayHaveRunSinceItsPauseMayHaveALaterAddress(t *testing.T) {
@@ -107,7 +107,7 @@ func TestAddressOfAGuestWhoseTapHasNeverBeenUpStaysGated(t *testing.T) {
 	if isGated, _ := scanWithGuest(t, &guestProber{}, netns.Guest{IsTapDown: true}); !isGated {
 		violation = errors.New("the address passes the gate")
 	}
-	knownbug.ExpectFailure(t, "N310", violation)
+	knownbug.ExpectFailure(t, "N310", violation, "the address passes the gate")
 }
 
 func TestAnswerOfABusyGuestDoesNotPassItsOtherAddress(t *testing.T) {

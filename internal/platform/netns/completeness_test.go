@@ -126,7 +126,7 @@ func TestScanFindsANamespaceThatOnlyASocketKeepsAlive(t *testing.T) {
 		if countNamespaces(t, scanner.ReadNamespaces(Request{SearchHolders: scanner.TrackHeldNamespaces}), "10.32.0.2") == 0 {
 			err = errors.New("the scan has missed the namespace")
 		}
-		knownbug.ExpectFailure(t, "K11", err)
+		knownbug.ExpectFailure(t, "K11", err, "the scan has missed the namespace")
 	})
 }
 
@@ -138,7 +138,7 @@ func TestRestrictedScanFindsAMacvlanContainerOrFails(t *testing.T) {
 		if scan := scanner.ReadNamespaces(Request{SearchHolders: scanner.TrackHeldNamespaces}); scan.Err == nil && len(scan.Namespaces) == 1 {
 			err = errors.New("the scan has missed the namespace, and lets its address pass the gate")
 		}
-		knownbug.ExpectFailure(t, "K11", err)
+		knownbug.ExpectFailure(t, "K11", err, "missed the namespace, and lets its address pass")
 	})
 }
 

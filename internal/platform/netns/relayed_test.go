@@ -93,7 +93,7 @@ func TestScanProtectsAnAddressOnATunnelWithoutAFixedRemoteAddress(t *testing.T) 
 		if countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.2") == 0 {
 			err = errors.New("the address is private")
 		}
-		knownbug.ExpectFailure(t, "N184", err)
+		knownbug.ExpectFailure(t, "N184", err, "the address is private")
 	})
 }
 
@@ -111,7 +111,7 @@ func TestScanIgnoresAnAddressOnTheOpenTapOfAContainersVPN(t *testing.T) {
 		if countNamespaces(t, scanner.ReadNamespaces(Request{}), "10.32.0.3") > 0 {
 			err = errors.New("the address is protected")
 		}
-		knownbug.ExpectFailure(t, "N37", err)
+		knownbug.ExpectFailure(t, "N37", err, "the address is protected")
 	})
 }
 
@@ -151,6 +151,6 @@ func TestScanReportsOneAddressOnATapAndAnInterfaceOfTheHost(t *testing.T) {
 		if namespaceCount == 1 {
 			err = errors.New("the address on tap0 is private")
 		}
-		knownbug.ExpectFailure(t, "N225", err)
+		knownbug.ExpectFailure(t, "N225", err, "the address on tap0 is private")
 	})
 }

@@ -140,5 +140,5 @@ func TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers(t *testing.T) {
 	cluster.Partition(owners, requesters)
 	cluster.RunFor(time.Minute)
 	exhaustFloodBudget(t, cluster, requesters[0])
-	knownbug.ExpectFailure(t, "N284", requesters[0].Claim(refilltest.FindLowestFree(owners[0])).Wait().Err)
+	knownbug.ExpectFailure(t, "N284", requesters[0].Claim(refilltest.FindLowestFree(owners[0])).Wait().Err, "has not granted it")
 }

@@ -83,5 +83,5 @@ func TestStaticAddressStaysIfItsListedHolderNoLongerHasIt(t *testing.T) {
 	holder.CutPower()
 	owner.ReleaseAll()
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N329", owner.Claim(offset).Wait().Err)
+	knownbug.ExpectFailure(t, "N329", owner.Claim(offset).Wait().Err, "has not granted it")
 }

@@ -50,7 +50,7 @@ func TestClaimThatIsNotSavedKeepsTheHolder(t *testing.T) {
 	if !f.isAllocated("old") {
 		violation = errors.New("the refused claim has released the holder")
 	}
-	knownbug.ExpectFailure(t, "N115", violation)
+	knownbug.ExpectFailure(t, "N115", violation, "the refused claim has released the holder")
 }
 
 func TestRefusedClaimKeepsTheHolder(t *testing.T) {
