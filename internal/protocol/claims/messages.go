@@ -22,7 +22,7 @@ type claimRequest struct {
 	SentAt time.Duration `cbor:"9,keyasint,omitempty"`
 	// Replacing holds those of Addresses whose claim has refill.Request.MayReplace.
 	Replacing []block.Offset `cbor:"10,keyasint,omitempty"`
-	// EnqueuedAt has the claimedAddress.enqueuedAt of each of Addresses. A daemon up to commit a80d4a5 omits it.
+	// EnqueuedAt has the claimedAddress.enqueuedAt of each of Addresses.
 	EnqueuedAt []time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
@@ -47,18 +47,14 @@ func newClaimRequest(self ownership.Recipient, now time.Duration, addresses []cl
 
 // getKey identifies the claim of Addresses[index].
 func (r *claimRequest) getKey(index int) claimKey {
-	key := claimKey{claimant: r.Recipient.ID.Node, offset: r.Addresses[index].Offset}
-	if len(r.EnqueuedAt) > 0 {
-		key.enqueuedAt = r.EnqueuedAt[index]
-	}
-	return key
+	return claimKey{claimant: r.Recipient.ID.Node, offset: r.Addresses[index].Offset, enqueuedAt: r.EnqueuedAt[index]}
 }
 
 // claimReply lists the addresses of a claimRequest that are not granted.
 type claimReply struct {
 	Held  []addressHolder `cbor:"1,keyasint,omitempty"`
 	Moved []addressOwner  `cbor:"2,keyasint,omitempty"`
-	// RequestSentAt repeats claimRequest.SentAt. A daemon up to commit a80d4a5 omits it.
+	// RequestSentAt repeats claimRequest.SentAt.
 	RequestSentAt time.Duration `cbor:"9,keyasint,omitempty"`
 	// Retained holds the free addresses that wait for the removal of published ports. It only explains a timeout.
 	Retained []block.Offset `cbor:"10,keyasint,omitempty"`

@@ -29,7 +29,7 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Replacing)), maxBatchSize)); err != nil {
 		return err
 	}
-	if count := len(request.EnqueuedAt); count != 0 && count != len(request.Addresses) {
+	if count := len(request.EnqueuedAt); count != len(request.Addresses) {
 		return fmt.Errorf("claims: a request has %d times for %d addresses", count, len(request.Addresses))
 	}
 	if o.host.State.Genesis() == nil {

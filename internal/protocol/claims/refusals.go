@@ -50,9 +50,6 @@ func (t *refusalTable) findRefusal(key claimKey) (earlier refusal, found bool) {
 // repeatRefusals answers the claims of request that the host has refused before, because that
 // reply may be lost. It returns the others.
 func (o *owner) repeatRefusals(from hostid.Node, request *claimRequest) *claimRequest {
-	if len(request.EnqueuedAt) == 0 {
-		return request
-	}
 	remaining, held := *request, map[time.Duration][]addressHolder{}
 	remaining.Addresses, remaining.EnqueuedAt = nil, nil
 	for index, address := range request.Addresses {
