@@ -6,8 +6,8 @@
 
 **Cause.** Only a successful request pinned its address.
 
-**Fix.** A request registers the address with `PinOnAdoption` before it asks the owner. `Adopt` then pins it under the allocator's mutex, and logs the pin.
+**Fix.** A claim registers the address with `PinOnAdoption` before it asks the owner. `Adopt` then pins it under the allocator's mutex, and logs the pin.
 
 **Test.** `TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned`.
 
-**Cost.** An address that was requested in vain is pinned if it ever reaches the host. The registration is in memory: a daemon that restarts between the request and the grant adopts the address unpinned ([N413](bug-n413-grant-after-a-restart.md)).
+**Cost.** An address that was requested in vain may be pinned if it reaches the host later. [N413](bug-n413-grant-after-a-restart.md) made the registration durable.

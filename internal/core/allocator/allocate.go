@@ -42,7 +42,8 @@ func (a *Allocator) Allocate(request Request) (Allocation, error) {
 		a.markRequested(allocation)
 	}
 	if request.IsStatic && a.holds.IsOwned(allocation.Offset) && !a.holds.HasHold(hold.Pinned, allocation.Offset) {
-		a.pinOffset(allocation.Offset)
+		a.logPin(allocation.Offset)
+		a.applyPin(allocation.Offset)
 		allocation.Sequence = a.lastSequence
 	}
 	result := *allocation

@@ -82,8 +82,8 @@ type Allocator struct {
 	quarantined *quarantine.List
 	// listedHolders names the host that uses each offset of hold.ListedHolder.
 	listedHolders map[block.Offset]string
-	// requestedAt has the loop time of the latest PinOnAdoption of each offset.
-	requestedAt map[block.Offset]*time.Duration
+	// requests has the offsets of hold.Requested.
+	requests map[block.Offset]*pendingRequest
 	// hasDeferral means that the host defers addresses, even if none of them is left.
 	hasDeferral bool
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.
@@ -102,12 +102,12 @@ type Allocator struct {
 // reused for reuseDelay while any other address is free.
 func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env.Appender) *Allocator {
 	a := &Allocator{
-		loop:        loop,
-		log:         log,
-		byID:        make(map[string]*Allocation),
-		byOffset:    make(map[block.Offset]*Allocation),
-		holds:       hold.NewTable(reuseDelay),
-		requestedAt: make(map[block.Offset]*time.Duration),
+		loop:     loop,
+		log:      log,
+		byID:     make(map[string]*Allocation),
+		byOffset: make(map[block.Offset]*Allocation),
+		holds:    hold.NewTable(reuseDelay),
+		requests: make(map[block.Offset]*pendingRequest),
 	}
 	a.Quarantine, a.quarantined = quarantine.New(quarantine.Config{
 		Mutex: &a.mutex, Loop: loop, Holds: a.holds,

@@ -19,5 +19,9 @@ func (a *Allocator) CheckInvariants() error {
 	if unowned := a.holds.GetHeld(hold.Pinned).CopyDifference(a.holds.GetOwned()); !unowned.IsEmpty() {
 		return fmt.Errorf("allocator: the pinned offsets %.200s are not owned", unowned)
 	}
+	requested := a.holds.GetHeld(hold.Requested)
+	if requested.Count() != len(a.requests) || requested.Intersects(&a.holds.GetOwned().Bitmap) {
+		return fmt.Errorf("allocator: the offsets %.200s of %d requests must be as many, and not owned", requested, len(a.requests))
+	}
 	return errors.Join(a.holds.CheckInvariants(), a.quarantined.CheckInvariants())
 }

@@ -38,6 +38,10 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		return decodeAttributes(rest, a.byOffset[offset])
 	case kind == entryPin && len(rest) == 0 && a.holds.IsOwned(offset):
 		a.applyPin(offset)
+	case kind == entryRequest && len(rest) == 0 && !a.holds.IsOwned(offset):
+		a.applyRequest(offset, true)
+	case kind == entryWithdrawal && len(rest) == 0:
+		a.removeRequest(offset)
 	case kind == entryRelease && len(rest) == 0:
 		a.applyRelease(offset)
 		// A log without a change count has no passes, and must not let a paused guest keep all its releases quarantined.
@@ -53,6 +57,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		}
 		if kind == entryAdopt {
 			a.holds.OwnSpan(span)
+			a.pinRequested(span)
 		} else {
 			a.holds.DisownSpan(span)
 		}
@@ -69,6 +74,7 @@ type Snapshot struct {
 	owned       []block.Span
 	allocations []Allocation
 	pinned      []block.Offset
+	requested   []block.Offset
 	// released holds the addresses that need a scan and a reuse delay after a restart.
 	released []block.Offset
 	// releases holds those of released whose former holder may still have the address.
@@ -86,11 +92,14 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	quarantined, releases := a.quarantined.CaptureSnapshot(buffer)
 	delayed := a.holds.GetFree(hold.TierDelayed).ToArray()
 	deferred := a.holds.GetFree(hold.TierDeferred).CopyIntersection(a.holds.GetHeld(hold.ReuseDelay)).ToArray()
+	requested := slices.DeleteFunc(a.holds.GetHeld(hold.Requested).ToArray(), func(offset block.Offset) bool {
+		return !a.requests[offset].isLogged
+	})
 	return Snapshot{
 		boot: a.boot, changes: a.changes, owned: slices.Collect(a.holds.GetOwned().Spans()),
 		allocations: a.copyAllocations(), pinned: a.holds.GetHeld(hold.Pinned).ToArray(),
 		released: slices.Concat(delayed, deferred, a.holds.GetFree(hold.TierPinned).ToArray(), quarantined),
-		releases: releases,
+		releases: releases, requested: requested,
 	}
 }
 
@@ -120,6 +129,9 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	emit(entryBoot, encodeBoot(buffer, s.boot))
 	for _, offset := range s.pinned {
 		emit(entryPin, encodeOffset(buffer, offset))
+	}
+	for _, offset := range s.requested {
+		emit(entryRequest, encodeOffset(buffer, offset))
 	}
 	for _, allocation := range s.allocations {
 		if allocation.Boot != s.boot || allocation.Attributes != (Attributes{Kind: container.GetDefaultKind(allocation.ID)}) {

@@ -7,47 +7,89 @@ import (
 	"ringlet/internal/core/hold"
 )
 
-// lateGrantTimeout is how long after PinOnAdoption an adoption counts as the answer to that request.
-const lateGrantTimeout = 5 * time.Minute
+// recentRequestTimeout is how long after a request any adoption of its address counts as the answer. A grant does
+// not say what it answers, so a later one counts only if the host has requested every address of its span.
+const recentRequestTimeout = 5 * time.Minute
 
-// PinOnAdoption pins offset, which a request has named, if the host adopts it within lateGrantTimeout.
-// Its grant can arrive after that request has ended, and must then wait for the repetition.
-// cancel follows the owner's refusal of that request. It does nothing after a later call for offset.
-func (a *Allocator) PinOnAdoption(offset block.Offset) (cancel func()) {
+// pendingRequest describes one hold of hold.Requested.
+type pendingRequest struct {
+	// requestedAt is the loop time of the latest request, or of the restart.
+	requestedAt time.Duration
+	isLogged    bool
+}
+
+// PinOnAdoption holds offset as hold.Requested, unless the host owns it. The grant can arrive after the static request
+// has ended, and even after a restart. So the request must not reach the owner before sequence is durable.
+// Without isLogged, whose log entries need cluster version 5, sequence is 0 and a restart forgets the hold.
+// cancel follows the owner's refusal. It does nothing after a later call for offset.
+func (a *Allocator) PinOnAdoption(offset block.Offset, isLogged bool) (sequence uint64, cancel func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.holds.IsOwned(offset) {
-		return func() {}
+		return 0, func() {}
 	}
-	requestedAt := new(a.loop.Now())
-	a.requestedAt[offset] = requestedAt
-	return func() {
+	if isLogged {
+		a.appendEntry(entryRequest, encodeOffset(a.buffer[:0], offset))
+		sequence = a.lastSequence
+	}
+	request := a.applyRequest(offset, isLogged)
+	return sequence, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		if a.requestedAt[offset] == requestedAt {
-			delete(a.requestedAt, offset)
+		if a.requests[offset] == request {
+			a.withdrawRequest(offset)
 		}
 	}
 }
 
-func (a *Allocator) pinRequested(adopted block.Span) {
-	var requested block.Set
-	for offset, requestedAt := range a.requestedAt {
-		if a.loop.Now()-*requestedAt >= lateGrantTimeout {
-			delete(a.requestedAt, offset)
-		} else if adopted.Contains(offset) {
-			delete(a.requestedAt, offset)
-			requested.Add(offset)
-		}
+func (a *Allocator) applyRequest(offset block.Offset, isLogged bool) *pendingRequest {
+	a.requests[offset] = &pendingRequest{a.loop.Now(), isLogged}
+	a.holds.AddHold(hold.Requested, offset)
+	return a.requests[offset]
+}
+
+func (a *Allocator) withdrawRequest(offset block.Offset) {
+	if a.requests[offset].isLogged {
+		a.appendEntry(entryWithdrawal, encodeOffset(a.buffer[:0], offset))
 	}
-	for _, offset := range requested.ToArray() {
-		a.pinOffset(offset)
+	a.removeRequest(offset)
+}
+
+func (a *Allocator) removeRequest(offset block.Offset) {
+	delete(a.requests, offset)
+	a.holds.RemoveHold(hold.Requested, offset)
+}
+
+// withdrawUnanswered ends the requests whose addresses are in span only by chance. It precedes the
+// entryAdopt of span, so that a replay that ends after that entry pins the same addresses.
+func (a *Allocator) withdrawUnanswered(span block.Span) {
+	requested := a.listRequested(span)
+	for _, offset := range requested {
+		if len(requested) < span.Count() && a.loop.Now()-a.requests[offset].requestedAt >= recentRequestTimeout {
+			a.withdrawRequest(offset)
+		}
 	}
 }
 
-func (a *Allocator) pinOffset(offset block.Offset) {
+// pinRequested follows the adoption of span, and returns the addresses that it has pinned.
+func (a *Allocator) pinRequested(span block.Span) []block.Offset {
+	requested := a.listRequested(span)
+	for _, offset := range requested {
+		a.applyPin(offset)
+		a.removeRequest(offset)
+	}
+	return requested
+}
+
+func (a *Allocator) listRequested(span block.Span) []block.Offset {
+	if requested := a.holds.GetHeld(hold.Requested); requested.CountInSpan(span) > 0 {
+		return requested.CopyIntersection(block.NewSet(span)).ToArray()
+	}
+	return nil
+}
+
+func (a *Allocator) logPin(offset block.Offset) {
 	a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))
-	a.applyPin(offset)
 }
 
 // applyPin also starts a reuse delay, so that the most recently requested of the free pinned addresses is used last.

@@ -10,10 +10,14 @@ import (
 func (a *Allocator) Adopt(span block.Span) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.withdrawUnanswered(span)
 	a.appendEntry(entryAdopt, encodeSpan(a.buffer[:0], span))
 	a.holds.OwnSpan(span)
 	a.packing = packing{}
-	a.pinRequested(span)
+	// A replay pins only the addresses of logged requests by itself.
+	for _, offset := range a.pinRequested(span) {
+		a.logPin(offset)
+	}
 	a.checkWatch()
 }
 

@@ -32,6 +32,9 @@ const (
 	// Pinned is an address that a container has asked for by name. That container must be able to restart
 	// while peers are unreachable.
 	Pinned
+	// Requested is an address of another host that a container has asked for by name. It ends with the owner's
+	// refusal or with the adoption, which places Pinned if it answers that request.
+	Requested
 	// Deferred is an address that the host owned before a reboot, and that a silent peer may have been granted.
 	// Package verification ends it when no such peer is left.
 	Deferred
@@ -56,6 +59,7 @@ var rules = [ReasonCount]Rule{
 	Quarantined:  {"quarantined", TierNever, NamedIfConfigured, TransferNever, Logged, OnAllocation},
 	Static:       {"static", TierNever, NamedAlways, TransferOnDemand, Replicated, 0},
 	Pinned:       {"pinned", TierPinned, NamedAlways, TransferOnDemand, Logged, OnAllocation | OnDisown},
+	Requested:    {"requested", TierPinned, NamedAlways, TransferOnDemand, Logged, 0},
 	Deferred:     {"deferred", TierDeferred, NamedAlways, TransferOnDemand, External, OnAllocation | OnDisown},
 	ReuseDelay:   {"reuse delay", TierDelayed, NamedAlways, TransferOnDemand, Restarted, OnAllocation | OnDisown},
 	Cleanup:      {"cleanup", TierReady, NamedAlways, TransferNever, External, 0},

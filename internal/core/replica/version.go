@@ -40,6 +40,8 @@ const (
 	FeatureChangeCounts = Feature(Version4)
 	// FeatureEndedReservations lists in the address plan the nested reservations that have ended.
 	FeatureEndedReservations = Feature(Version5)
+	// FeatureLoggedClaims makes a host log a static request for another host's address before it asks that host.
+	FeatureLoggedClaims = Feature(Version5)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -46,10 +46,19 @@ type claim struct {
 	retainingNode hostid.Node
 	// failure is set once the claim cannot succeed.
 	failure error
+	// cancelPin, if not nil, follows a refusal.
+	cancelPin func()
 }
 
 func (c *claim) describeAddress() claimedAddress {
 	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.EnqueuedAt}
+}
+
+func (c *claim) finishClaim(allocation allocator.Allocation, err error) {
+	if c.cancelPin != nil && errors.Is(err, allocator.ErrAddressInUse) {
+		c.cancelPin()
+	}
+	c.Done(allocation, err)
 }
 
 // Claims holds the requests that wait for specific addresses.
@@ -112,7 +121,13 @@ func (c *Claims) Enqueue(request refill.Request) {
 		request.Done(allocator.Allocation{}, fmt.Errorf("%w, and %d claims already wait for their owners; retry later", allocator.ErrNotOwned, refill.MaxWaiterCount))
 		return
 	}
-	c.queue = append(c.queue, &claim{Waiter: refill.Waiter{Request: request, EnqueuedAt: c.host.Now()}})
+	pending := &claim{Waiter: refill.Waiter{Request: request, EnqueuedAt: c.host.Now()}}
+	if request.IsStatic {
+		var sequence uint64
+		sequence, pending.cancelPin = c.host.Allocator.PinOnAdoption(request.Offset, c.host.State.Supports(replica.FeatureLoggedClaims))
+		c.host.Log.RaiseBarrierTo(sequence)
+	}
+	c.queue = append(c.queue, pending)
 	c.postClaims()
 }
 
@@ -135,10 +150,10 @@ func (c *Claims) completeClaims() {
 		}
 		switch {
 		case !errors.Is(err, allocator.ErrNotOwned):
-			pending.Done(allocation, err)
+			pending.finishClaim(allocation, err)
 		case pending.failure != nil:
 			c.host.Counters.Increment("claims.failed")
-			pending.Done(allocator.Allocation{}, pending.failure)
+			pending.finishClaim(allocator.Allocation{}, pending.failure)
 		default:
 			c.queue = append(c.queue, pending)
 		}
@@ -236,7 +251,7 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	}
 	for _, pending := range c.queue {
 		// The holder may have released the address between an earlier request and this claim.
-		isCurrent := reply.RequestSentAt == 0 || reply.RequestSentAt >= pending.EnqueuedAt
+		isCurrent := reply.RequestSentAt >= pending.EnqueuedAt
 		if isCurrent && slices.Contains(reply.Retained, pending.Offset) {
 			pending.retainingNode = from
 		}

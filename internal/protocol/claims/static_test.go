@@ -80,22 +80,64 @@ func TestAddressThatIsGrantedAfterItsClaimHasTimedOutIsPinned(t *testing.T) {
 }
 
 func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) {
+	for name, test := range map[string]struct {
+		takesSnapshot bool
+		// grantDelay is the time from the claimant's restart to the grant. Without it, the grant precedes the restart.
+		grantDelay time.Duration
+	}{
+		"grant while the claimant is down": {},
+		"snapshot":                         {takesSnapshot: true, grantDelay: time.Second},
+		"grant after an hour":              {grantDelay: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+			host, owner := cluster.Hosts[0], cluster.Hosts[1]
+			offset := refilltest.FindLowestFree(owner) + 9
+			deliverClaim := delayClaims(cluster, owner)
+			require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+			if test.takesSnapshot {
+				host.Disk.RequestSnapshot()
+				cluster.RunFor(time.Second)
+			}
+			host.CrashKeeping(0)
+			if test.grantDelay > 0 {
+				host.Start()
+				cluster.RunFor(test.grantDelay)
+			}
+			deliverClaim()
+			cluster.RunFor(time.Second)
+			if !host.IsRunning() {
+				host.Start()
+			}
+			cluster.RunFor(time.Minute)
+			require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+			require.Equal(t, 150, host.AllocateMany(150))
+			require.NoError(t, host.Claim(offset).Wait().Err)
+		})
+	}
+}
+
+// delayClaims withholds each claim. The returned function delivers the first one to owner.
+func delayClaims(cluster *simulator.Cluster, owner *simulator.Host) (deliverClaim func()) {
+	var claims []func()
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindClaimRequest {
+			claims = append(claims, message.Deliver)
+		} else {
+			message.Deliver()
+		}
+	}
+	return func() { owner.RunOnLoop("receive the claim", claims[0]) }
+}
+
+func TestStaticClaimReachesNoOwnerBeforeItIsDurable(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host, owner := cluster.Hosts[0], cluster.Hosts[1]
 	offset := refilltest.FindLowestFree(owner) + 9
-	owner.Pause()
-	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
-	host.Crash()
-	owner.Resume()
-	cluster.RunFor(time.Second)
-	host.Start()
-	cluster.RunFor(time.Minute)
-	require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
-	var violation error
-	if !host.Node.Allocator.HasHold(hold.Pinned, offset) {
-		violation = fmt.Errorf("an ordinary start can get the requested offset %d", offset)
-	}
-	knownbug.ExpectFailure(t, "N413", violation)
+	host.Disk.SetHung(true)
+	host.Claim(offset)
+	cluster.RunFor(500 * time.Millisecond)
+	require.Equal(t, owner.ID(), owner.Node.Replica.Ring().Lookup(offset).Owner)
 }
 
 func TestRefusedClaimPinsNothingAtALaterRefill(t *testing.T) {

@@ -117,14 +117,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	p.driver.Await(queued.Deadline, func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
-		cancelPin := func() {}
-		if c.isStatic() {
-			cancelPin = p.node.Allocator.PinOnAdoption(c.Offset)
-		}
 		queued.Done = func(assigned allocator.Allocation, err error) {
-			if errors.Is(err, allocator.ErrAddressInUse) {
-				cancelPin()
-			}
 			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return p.explainShortage(err) })
 			p.rollback.endRequest(c.ID, assigned, false)
 			finish()
