@@ -81,6 +81,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	flags.StringVar(&values.clusterID, "cluster-id", "", "join only the cluster with this `ID`, which init prints, and never found one")
 	addKeyFileFlag(flags, &config.KeyFile)
 	addDataDirectoryFlag(flags, &config.Storage.DataDirectory)
+	addLocationDirectoryFlag(flags, &config.Storage.LocationDirectory)
 	flags.BoolVar(&config.PollsDataDirectory, "poll-data-dir", false, "check --data-dir for deletion every 2s instead of with inotify; for many daemons on one machine")
 	flags.DurationVar(&config.ReuseDelay, "reuse-delay", node.DefaultReuseDelay, "how long a host prefers its other free addresses to a released one; a host without others reuses it sooner")
 	flags.StringVar(&config.FenceHook.Path, "fence-hook", "", "executable `file` that reports which unreachable machines are gone for good")
@@ -106,6 +107,7 @@ func addDataDirectoryFlag(flags *pflag.FlagSet, path *string) {
 func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error) {
 	config := f.config
 	config.Storage.RuntimeDirectory, config.Version, config.Seeds = runtimeDirectory, getVersion(), splitList(config.Seeds)
+	config.Storage.LocationDirectory = selectLocationDirectory(config.Storage, config.KeyFile)
 	if site, isSet := os.LookupEnv(api.SiteLabelVariable); isSet {
 		config.Site, config.KeepsStoredSite = site, true
 	}

@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	defaultConfigPath    = "/etc/ringlet/ringlet.toml"
-	maxConfigBytes       = 256 << 10
-	configFlag           = "config"
-	runtimeDirectoryFlag = "runtime-dir"
-	dataDirectoryFlag    = "data-dir"
-	keyFileFlag          = "key-file"
+	defaultConfigPath     = "/etc/ringlet/ringlet.toml"
+	maxConfigBytes        = 256 << 10
+	configFlag            = "config"
+	runtimeDirectoryFlag  = "runtime-dir"
+	dataDirectoryFlag     = "data-dir"
+	locationDirectoryFlag = "location-dir"
+	keyFileFlag           = "key-file"
 )
 
 // valueHints extends the parse error of a setting, by the type of its flag.
@@ -47,7 +48,7 @@ func applySettings(command, daemonCommand *cobra.Command) error {
 		}
 	}
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		isPath := slices.Contains([]string{runtimeDirectoryFlag, dataDirectoryFlag, keyFileFlag}, flag.Name)
+		isPath := slices.Contains([]string{runtimeDirectoryFlag, dataDirectoryFlag, locationDirectoryFlag, keyFileFlag}, flag.Name)
 		isDaemonSetting := command == daemonCommand && isSetting(flag.Name)
 		if !flag.Changed && (isPath || isDaemonSetting) {
 			problems = append(problems, applySetting(flag, path, fileValues[flag.Name]))

@@ -7,10 +7,11 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"ringlet/internal/api"
-	"ringlet/internal/daemon"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func (app *application) newAdoptStateCommand() *cobra.Command {
@@ -21,7 +22,7 @@ func (app *application) newAdoptStateCommand() *cobra.Command {
 			"copy, and that no other copy will ever run. The host keeps its identity and its\nallocations. Stop the daemon first.",
 	}, func(options storage.Options) error {
 		options.ArchiveName = archiveName
-		return daemon.AdoptState(options)
+		return savedstate.Adopt(options)
 	}, "The state belongs to this machine. Start the daemon.")
 	command.PreRun = func(command *cobra.Command, _ []string) {
 		if path, _, err := readConfigFile(command.Flag(configFlag), false); err == nil {
@@ -64,7 +65,7 @@ func (app *application) newResetCommand() *cobra.Command {
 			"machine restored from a snapshot, before the daemon starts. Nothing is deleted.",
 	}, func(options storage.Options) error {
 		options.IsDiskLost = isDiskLost
-		return daemon.ResetState(options)
+		return savedstate.Reset(options)
 	}, "The state is set aside. Start the daemon, and reclaim the old identity once its containers are gone.")
 	command.Flags().BoolVar(&isDiskLost, "disk-lost", false, "declare that no boot will mount the data directory's missing disk again")
 	return command
@@ -73,7 +74,10 @@ func (app *application) newResetCommand() *cobra.Command {
 // addOfflineAction makes command apply action to the directories of a stopped daemon.
 func (app *application) addOfflineAction(command *cobra.Command, action func(storage.Options) error, successMessage string) *cobra.Command {
 	var options storage.Options
+	var keyFile string
 	addDataDirectoryFlag(command.Flags(), &options.DataDirectory)
+	addLocationDirectoryFlag(command.Flags(), &options.LocationDirectory)
+	addKeyFileFlag(command.Flags(), &keyFile)
 	command.Args = cobra.NoArgs
 	command.RunE = func(*cobra.Command, []string) error {
 		// The store would create a mistyped directory and report success.
@@ -86,12 +90,33 @@ func (app *application) addOfflineAction(command *cobra.Command, action func(sto
 			return fmt.Errorf("%s belongs to user ID %d; run this command as the daemon's user, and make that user the owner", options.DataDirectory, owner)
 		}
 		options.RuntimeDirectory = app.runtimeDirectory
-		options.DefaultDirectory = command.Flag(dataDirectoryFlag).DefValue
-		options.IsDefaultDirectory = options.DataDirectory == options.DefaultDirectory && !command.Flags().Changed(dataDirectoryFlag)
+		options.LocationDirectory = selectLocationDirectory(options, keyFile)
+		dataFlag := command.Flag(dataDirectoryFlag)
+		options.IsDefaultDirectory = options.DataDirectory == dataFlag.DefValue && !dataFlag.Changed
 		if err := action(options); err != nil {
 			return err
 		}
 		return app.printResult(api.Empty{}, func(text *printer) { text.printRow(successMessage) })
 	}
 	return command
+}
+
+// systemLocationDirectory holds the location record of the daemon with the default runtime directory.
+const systemLocationDirectory = "/var/lib/ringlet-location"
+
+func addLocationDirectoryFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, locationDirectoryFlag, "", "`directory` on the root filesystem for the record of where the state is "+
+		"(default: "+systemLocationDirectory+", or with another --runtime-dir that of --key-file)")
+}
+
+// selectLocationDirectory keeps the record of any further daemon, which may not run as root, beside its key.
+func selectLocationDirectory(options storage.Options, keyFile string) string {
+	switch {
+	case options.LocationDirectory != "":
+		return options.LocationDirectory
+	case filepath.Clean(options.RuntimeDirectory) == api.DefaultRuntimeDirectory:
+		return systemLocationDirectory
+	default:
+		return filepath.Dir(keyFile)
+	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func TestAdoptStateDiscardsNoVoter(t *testing.T) {
@@ -29,7 +29,7 @@ func TestAdoptStateDiscardsNoVoter(t *testing.T) {
 		return slices.ContainsFunc(list.Members, func(member api.Member) bool { return member.IsVoter && member.ID == overview.HostID })
 	})
 	host.Stop()
-	require.ErrorContains(t, daemon.AdoptState(*options), "is a voter")
+	require.ErrorContains(t, savedstate.Adopt(*options), "is a voter")
 
 	host.Start().WaitUntil("a successful leave", func(api.Overview) bool {
 		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
@@ -37,7 +37,7 @@ func TestAdoptStateDiscardsNoVoter(t *testing.T) {
 	})
 	host.WaitForExit()
 	options.ArchiveName = "set-aside-000001-moved"
-	require.NoError(t, daemon.AdoptState(*options))
+	require.NoError(t, savedstate.Adopt(*options))
 	host.Start().WaitUntilServing()
 	require.Equal(t, expected, host.ListAddresses())
 }
@@ -64,5 +64,5 @@ func TestAdoptStateRefusesAReclaimedIdentity(t *testing.T) {
 	})
 	host.WaitForExit()
 	options.ArchiveName = "set-aside-000001-moved"
-	require.ErrorContains(t, daemon.AdoptState(*options), "has ended its identity")
+	require.ErrorContains(t, savedstate.Adopt(*options), "has ended its identity")
 }

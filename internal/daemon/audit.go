@@ -11,7 +11,7 @@ import (
 // getDriverState runs on the event loop.
 func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
-	i.checkAbandonedAllocations(&abandoned)
+	i.store.Abandoned.AddConflicts(&abandoned, i.node)
 	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
 	for _, problem := range i.rejections.listRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
 		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)

@@ -19,13 +19,13 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/daemon/tuning"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/storage/statedir"
 )
 
-// ErrHasLeft is the error of Start from the end of a leave until ResetState.
+// ErrHasLeft is the error of Start from the end of a leave until savedstate.Reset.
 var ErrHasLeft = errors.New("the host has left the cluster, so the daemon does not start; to join as a new host, run `ringlet reset` first")
 
 // Daemon owns the sockets, which outlive a change of identity, and the current instance.
@@ -55,14 +55,11 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 		return nil, ErrHasLeft
 	}
 	if config.Storage.Machine == (storage.MachineIdentity{}) {
-		if config.Storage.Machine, err = storage.ReadMachineIdentity(); err != nil {
+		if config.Storage.Machine, err = statedir.ReadMachineIdentity(); err != nil {
 			return nil, err
 		}
 	}
 	tuning.TuneRuntime()
-	config.Storage.Logger, config.Storage.CheckDisplacement = logger, config.checkDisplacement
-	config.Storage.IsReplicatedEntry = isReplicatedEntry
-	config.Storage.IsPreservedEntry = allocator.IsReleaseEntry
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
 	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
@@ -94,7 +91,6 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case <-current.left:
 		case <-current.stale:
 		case <-current.moved:
-		case <-current.store.Displaced():
 		case <-socketCheck.C:
 			if !d.needsRuntimeRestore() {
 				continue
@@ -112,11 +108,6 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
 		case isClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
-			if err := d.restartInstance(); err != nil {
-				return errors.Join(err, d.shutDown(""))
-			}
-		case isClosed(current.store.Displaced()) && ctx.Err() == nil:
-			d.logger.Warn("the data directory now holds another state, and the running one is not needed; changing to that state")
 			if err := d.restartInstance(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
@@ -188,14 +179,15 @@ func (d *Daemon) replaceInstance() error {
 
 // abandonInstance archives a stale state and starts an empty one.
 func (d *Daemon) abandonInstance(stale *instance) error {
-	d.logger.Error("the saved state is an old copy or a clone; rejoining under a new identity", "reason", stale.staleReason)
-	if err := stale.saveInheritance(); err != nil {
+	d.logger.Error("the saved state is an old copy or a clone; rejoining under a new identity", "reason", stale.staleness.Reason)
+	if err := stale.store.SaveInheritance(stale.staleness, stale.requests); err != nil {
 		return fmt.Errorf("save the allocations of the stale state for the next identity: %w", err)
 	}
-	if err := stale.recordAbandonedAllocations(); err != nil {
+	err := stale.store.AbandonAllocations(stale.staleness, stale.node, d.config.getBoot(), isClosed(stale.verified))
+	if err != nil {
 		d.logger.Error("cannot save the allocations of the old identity for the conflict check", "error", err)
 	}
-	if err := stale.shutDown(stale.staleReason); err != nil {
+	if err := stale.shutDown(stale.staleness.Reason); err != nil {
 		return fmt.Errorf("set the stale state aside: %w; run `ringlet reset` before the next start", err)
 	}
 	return d.replaceInstance()

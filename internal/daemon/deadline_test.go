@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -33,7 +34,7 @@ func startUnconnectedInstance(t *testing.T, cidr string) (*instance, *crashfs.Fi
 	config := &Config{Storage: storage.Options{
 		DataDirectory: "/data", RuntimeDirectory: "/run", FileSystem: disk, Machine: storage.MachineIdentity{MachineID: "machine", BootID: "boot"},
 	}}
-	store, _, err := storage.Open(config.Storage)
+	store, err := savedstate.Open(config.Storage, logger)
 	require.NoError(t, err)
 	config.Block, err = block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	require.NoError(t, err)

@@ -14,11 +14,11 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -176,11 +176,11 @@ func TestAdoptStateRecoversAMovedDataDirectory(t *testing.T) {
 	host.Stop()
 	selecting := host.Config.Storage
 	selecting.ArchiveName = "set-aside-000001-moved"
-	require.ErrorContains(t, daemon.AdoptState(selecting), "holds 1 allocations")
+	require.ErrorContains(t, savedstate.Adopt(selecting), "holds 1 allocations")
 	require.NoError(t, host.Start().Release(t.Context(), "web-2"))
 	host.Stop()
-	require.ErrorIs(t, daemon.AdoptState(host.Config.Storage), storage.ErrAmbiguousAdoption)
-	require.NoError(t, daemon.AdoptState(selecting))
+	require.ErrorIs(t, savedstate.Adopt(host.Config.Storage), storage.ErrAmbiguousAdoption)
+	require.NoError(t, savedstate.Adopt(selecting))
 	require.Equal(t, expected, host.Start().ListAddresses())
 	host.Stop() // The cleanup of t.TempDir runs before that of the host.
 }

@@ -16,7 +16,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/eventloop"
-	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/transport"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
@@ -24,6 +23,7 @@ import (
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/isolation"
 	"ringlet/internal/runtime/routes"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.
@@ -38,14 +38,12 @@ type instance struct {
 	metrics     *requestMetrics
 	loop        *eventloop.Loop
 	environment *env.Environment
-	store       *storage.Store
-	recovery    storage.Recovery
+	store       *savedstate.State
 	transport   *transport.Transport
 	endpoint    string
 	node        *node.Node
 	requests    *request.Service
 	commands    *command.Runner
-	abandoned   *abandonedList
 	routeWatch  routeWatch
 	runtimes    runtimes
 	// fenceHookErr is the result of the last run, at fenceHookRunAt. Only the event loop uses them.
@@ -54,18 +52,15 @@ type instance struct {
 
 	routeInstaller routes.Reconciler
 
-	slowSyncs    slowSyncs
 	hasImported  atomic.Bool
 	fingerprints atomic.Pointer[[]string]
 	rejections   rejectionList
 	rejectionLog rate.Sometimes
 
 	// verified is closed when the node is past node.Verifying, left when the host
-	// has left the cluster, and stale after staleReason is set.
+	// has left the cluster, and stale after staleness is set.
 	verified, left, stale chan struct{}
-	staleReason           string
-	hasClone, hasServed   bool
-	inheritance           node.Inheritance
+	staleness             savedstate.Staleness
 	startLastAlive        sync.Once
 	// lacksAddress means that endpoint is a fallback, because the machine had no route to a seed at the start.
 	lacksAddress bool
@@ -80,14 +75,12 @@ type instance struct {
 }
 
 func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring, route seedRoute) (*instance, error) {
-	store, recovery, err := storage.Open(config.Storage)
+	store, err := savedstate.Open(config.Storage, logger)
 	if err != nil {
 		return nil, err
 	}
-	logger.Info("opened the data directory", "path", config.Storage.DataDirectory, "outcome", recovery.Outcome)
 	i := &instance{
-		config: config, logger: logger, metrics: metrics, loop: eventloop.Start(), store: store, recovery: recovery,
-		abandoned:    loadAbandonedList(config.Storage.RuntimeDirectory, logger),
+		config: config, logger: logger, metrics: metrics, loop: eventloop.Start(), store: store,
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
 		moved: make(chan struct{}), seedRoute: route,
@@ -107,7 +100,7 @@ func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.E
 }
 
 func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
-	progress := i.loadProgress()
+	progress := i.store.LoadProgress()
 	i.fingerprints.Store(new(ListFingerprints(keys)))
 	i.transport, err = transport.Listen(transport.Config{
 		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,
@@ -124,20 +117,9 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	if err := <-started; err != nil {
 		return err
 	}
-	i.goroutines.Go(i.serveSnapshotRequests)
-	i.goroutines.Go(i.monitorDataDirectory)
-	i.goroutines.Go(i.monitorStorageHealth)
+	i.startStorageTasks()
 	i.goroutines.Go(i.installRoutes)
-	i.goroutines.Go(func() { i.store.RunIdleMaintenance(i.lifetime) })
 	return i.startRuntimes()
-}
-
-func (i *instance) monitorDataDirectory() {
-	if i.config.PollsDataDirectory {
-		i.store.PollDataDirectory(i.lifetime)
-	} else {
-		i.store.MonitorDataDirectory(i.lifetime)
-	}
 }
 
 func (i *instance) startNode(progress verification.Progress) error {
@@ -153,10 +135,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
 		Interfaces: isolation.NewInterfaces(i.loop.Post),
 		HandleStale: func(reason string) {
-			// A confirmed state can become stale only through another process with its identity.
-			i.hasClone = i.node.Verifier.SupersededReason() != "" || i.node.Verifier.Progress().Phase == verification.Confirmed
-			i.hasServed = i.node.Verifier.Progress().Phase.AllowsAllocation()
-			i.staleReason, i.inheritance = reason, i.node.BuildInheritance()
+			i.staleness = savedstate.CaptureStaleness(i.node, reason)
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
@@ -178,8 +157,8 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
-	if err = i.node.Start(i.verifyMirror(progress)); err == nil {
-		err = i.loadInheritance()
+	if err = i.node.Start(i.store.VerifyRestore(progress, i.node.CountMembers() > 1)); err == nil {
+		err = i.store.LoadInheritance(i.node)
 	}
 	if err != nil {
 		// No link event may reach a node that has not started.

@@ -38,5 +38,5 @@ func TestIsolatedHostServesAtOnceAfterARestoreFromItsMirror(t *testing.T) {
 	if state := hosts[1].Start().GetOverview().State; state != "serving" {
 		violation = fmt.Errorf("the state is %q, expected serving", state)
 	}
-	knownbug.ExpectFailure(t, "N248", violation)
+	knownbug.ExpectFailure(t, "N248", violation, `the state is "verifying"`)
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func TestStartThatEndsAfterOpeningTheStoreSkipsNoVerification(t *testing.T) {
@@ -20,7 +20,7 @@ func TestStartThatEndsAfterOpeningTheStoreSkipsNoVerification(t *testing.T) {
 		"adoption": func(t *testing.T, options *storage.Options) {
 			require.NoError(t, os.Rename(options.DataDirectory, options.DataDirectory+"2"))
 			options.DataDirectory += "2"
-			require.NoError(t, storage.AdoptState(*options))
+			require.NoError(t, savedstate.Adopt(*options))
 		},
 		"lost mirror": func(t *testing.T, options *storage.Options) {
 			require.NoError(t, os.Remove(filepath.Join(options.RuntimeDirectory, "mirror", "state.log")))
@@ -32,7 +32,7 @@ func TestStartThatEndsAfterOpeningTheStoreSkipsNoVerification(t *testing.T) {
 			host := hosts[0]
 			host.Stop()
 			hosts[1].Stop()
-			require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.DataDirectory, daemon.LastAliveFileName)))
+			require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.DataDirectory, savedstate.LastAliveFileName)))
 			changeState(t, &host.Config.Storage)
 			store, _, err := storage.Open(host.Config.Storage)
 			require.NoError(t, err)

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func TestUnknownDowntimeCountsAsLong(t *testing.T) {
@@ -20,7 +20,7 @@ func TestUnknownDowntimeCountsAsLong(t *testing.T) {
 		host.Stop()
 	}
 	rebooted := hosts[0]
-	require.NoError(t, os.Remove(filepath.Join(rebooted.Config.Storage.DataDirectory, daemon.LastAliveFileName)))
+	require.NoError(t, os.Remove(filepath.Join(rebooted.Config.Storage.DataDirectory, savedstate.LastAliveFileName)))
 	rebootHost(t, rebooted)
 	overview := rebooted.WaitUntil("the verification ends", func(overview api.Overview) bool { return overview.State != string(node.Verifying) })
 	require.Equal(t, string(node.Unconfirmed), overview.State)

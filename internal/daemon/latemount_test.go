@@ -1,17 +1,17 @@
 package daemon_test
 
 import (
-	"fmt"
-	"os"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/runtime/savedstate"
+	"ringlet/internal/testing/prerequisite"
 )
 
 // foundSecondCluster gives a host without its disk an identity.
@@ -21,24 +21,42 @@ func foundSecondCluster(t *testing.T, host *daemontest.Host) *daemontest.Host {
 	return host.InitCluster()
 }
 
-// Renames leave no mount record.
+// A bind mount within one filesystem changes no device number.
+func TestBootWaitsForABindMountOfTheDataDirectory(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	source, host := t.TempDir(), daemontest.NewHost(t, "a-1", testCIDR)
+	expected := map[string]netip.Addr{}
+	runWithMount(t, host, source, func() { expected["earlier"] = host.Start().InitCluster().MustAllocate("earlier") })
+	requireStartNeedsDisk(t, host)
+	runWithMount(t, host, source, func() {
+		host.Start().WaitUntilServing()
+		require.Equal(t, expected, host.ListAddresses())
+	})
+}
+
+// A directory that is renamed away looks like a lost one, so the host takes a second identity.
 func TestLateMountKeepsTheAllocationsOfBothStates(t *testing.T) {
 	t.Parallel()
 	host := startSingleHost(t, testCIDR)
-	host.MustAllocate("earlier")
-	host.Stop()
-	directory := host.Config.Storage.DataDirectory
-	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
+	earlier := map[string]netip.Addr{"earlier": host.MustAllocate("earlier")}
+	swapDataDirectory(t, host)
 	rebootHost(t, host)
-	later := foundSecondCluster(t, host).MustAllocate("later")
-	host.Stop()
-	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, directory+"-unmounted", unix.RENAME_EXCHANGE))
-	addresses := host.Start().ListAddresses()
-	require.Equal(t, later, addresses["later"])
-	require.FileExists(t, directory+"/set-aside-000001-moved/state.log")
-	var violation error
-	if !addresses["earlier"].IsValid() {
-		violation = fmt.Errorf("the allocations are %v, expected the ID earlier too", addresses)
-	}
-	knownbug.ExpectFailure(t, "N10", violation)
+	later := map[string]netip.Addr{"later": foundSecondCluster(t, host).MustAllocate("later")}
+
+	swapDataDirectory(t, host)
+	require.Equal(t, later, host.Start().ListAddresses())
+	_, err := host.Allocate(t.Context(), "refused", netip.Addr{})
+	daemontest.RequireCode(t, api.StorageFailed, err)
+	require.ErrorContains(t, err, "holds another state")
+	require.ErrorIs(t, host.StopWithResult(), provenance.ErrOtherState)
+	require.ErrorContains(t, savedstate.Adopt(host.Config.Storage), "holds 1 allocations")
+
+	swapDataDirectory(t, host)
+	require.Equal(t, later, host.Start().ListAddresses())
+	require.NoError(t, host.Release(t.Context(), "later"))
+	swapDataDirectory(t, host)
+	require.NoError(t, savedstate.Adopt(host.Config.Storage))
+	host.Start().WaitUntilServing()
+	require.Equal(t, earlier, host.ListAddresses())
 }

@@ -10,9 +10,9 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func TestUnknownDowntimeStaysLongUntilAConfirmation(t *testing.T) {
@@ -22,7 +22,7 @@ func TestUnknownDowntimeStaysLongUntilAConfirmation(t *testing.T) {
 	directory := host.Config.Storage.DataDirectory
 	requireStateAfter := func(downtime time.Duration, expected node.State) {
 		host.Stop()
-		require.NoError(t, os.Chtimes(filepath.Join(directory, daemon.LastAliveFileName), time.Time{}, time.Now().Add(-downtime)))
+		require.NoError(t, os.Chtimes(filepath.Join(directory, savedstate.LastAliveFileName), time.Time{}, time.Now().Add(-downtime)))
 		rebootHost(t, host)
 		overview := host.WaitUntil("the verification ends", func(overview api.Overview) bool { return overview.State != string(node.Verifying) })
 		require.Equal(t, string(expected), overview.State)

@@ -81,6 +81,10 @@ func TestDataDirectoryThatIsRenamedBackIsStale(t *testing.T) {
 	host.Stop()
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(directory+"-old", directory))
+	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
+	requireStartNeedsDisk(t, host)
+	// Without a location record, the peers prove the state stale.
+	host.Config.Storage.LocationDirectory = ""
 	rebootHost(t, host)
 	requireNewIdentity(t, host, identity, forgotten)
 }

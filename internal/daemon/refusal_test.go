@@ -58,7 +58,7 @@ func TestRefusedAllocationDoesNotSurviveAPowerLoss(t *testing.T) {
 	if addresses := host.ListAddresses(); len(addresses) > 0 {
 		violation = fmt.Errorf("the allocations after the reboot are %v, expected none", addresses)
 	}
-	knownbug.ExpectFailure(t, "K16", violation)
+	knownbug.ExpectFailure(t, "K16", violation, "the allocations after the reboot are")
 }
 
 func TestLookupDoesNotReportAnUnsavedRelease(t *testing.T) {

@@ -1,7 +1,6 @@
 package daemon_test
 
 import (
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -13,15 +12,20 @@ import (
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/loopdisk"
 )
 
 // runWithDisk runs action while disk covers the data directory of host, and then ends the boot of host.
 func runWithDisk(t *testing.T, host *daemontest.Host, disk *loopdisk.Disk, action func()) {
+	runWithMount(t, host, disk.MountPoint, action)
+}
+
+// runWithMount is runWithDisk for any source directory.
+func runWithMount(t *testing.T, host *daemontest.Host, source string, action func()) {
 	directory := host.Config.Storage.DataDirectory
 	require.NoError(t, os.MkdirAll(directory, 0o700))
-	require.NoError(t, unix.Mount(disk.MountPoint, directory, "", unix.MS_BIND, ""))
+	require.NoError(t, unix.Mount(source, directory, "", unix.MS_BIND, ""))
 	defer func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) }()
 	action()
 	host.Stop()
@@ -48,28 +52,25 @@ func TestRepeatedLateMountsKeepEveryAllocation(t *testing.T) {
 	}
 }
 
-// The directories are renamed, so no mount record exists.
-func TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk(t *testing.T) {
+// The directories are renamed, so the daemon sees no mount.
+func TestIdentityOfAnEarlierBootWithoutTheDiskNeverRunsAgain(t *testing.T) {
 	t.Parallel()
-	host := startSingleHost(t, testCIDR)
+	host := startHostWithBootID(t)
 	rebootOnOtherDirectory := func(bootID string) {
 		swapDataDirectory(t, host)
-		host.Config.Storage.Machine = storage.MachineIdentity{BootID: bootID}
-		rebootHost(t, host)
+		host.Config.Storage.Machine.BootID = bootID
+		require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
 	}
 	rebootOnOtherDirectory("second-boot")
-	foundSecondCluster(t, host).MustAllocate("without-disk")
+	foundSecondCluster(t, host.Start()).MustAllocate("without-disk")
 	rebootOnOtherDirectory("third-boot")
-	host.WaitUntilServing()
-	expected := host.MustAllocate("on-disk")
+	requireStartNeedsDisk(t, host)
+	require.NoError(t, savedstate.Adopt(host.Config.Storage))
+	host.Start().WaitUntilServing()
+	expected := map[string]netip.Addr{"on-disk": host.MustAllocate("on-disk")}
 	rebootOnOtherDirectory("fourth-boot")
-	host.WaitUntilServing()
-	require.Contains(t, host.ListAddresses(), "without-disk")
+	requireStartNeedsDisk(t, host)
 	swapDataDirectory(t, host)
 	host.Start().WaitUntilServing()
-	var violation error
-	if addresses := host.ListAddresses(); addresses["on-disk"] != expected {
-		violation = fmt.Errorf("the allocations are %v, expected the ID on-disk with %v", addresses, expected)
-	}
-	knownbug.ExpectFailure(t, "N235", violation)
+	require.Equal(t, expected, host.ListAddresses())
 }

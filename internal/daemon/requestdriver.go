@@ -57,7 +57,7 @@ func (d requestDriver) RecordAllocation(duration time.Duration, hasWaited bool, 
 
 func (d requestDriver) RecordRelease(id string, err error) {
 	if err == nil {
-		d.instance.abandoned.removeAllocation(id)
+		d.instance.store.Abandoned.RemoveAllocation(id)
 	}
 	d.instance.metrics.recordRelease(err)
 }

@@ -5,10 +5,11 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/daemon/metrics"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // lateThreshold is the promised latency of an allocation.
-const lateThreshold = 10 * time.Millisecond
+const lateThreshold = savedstate.LateThreshold
 
 // requestMetrics counts local requests. It is safe for concurrent use.
 type requestMetrics struct {

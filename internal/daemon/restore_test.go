@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -29,7 +32,7 @@ func TestRestoredLeftMarkerDoesNotStopALaterState(t *testing.T) {
 	}
 }
 
-func TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk(t *testing.T) {
+func TestRunningDaemonReportsASecondStateUntilItIsAdopted(t *testing.T) {
 	host := startSingleHost(t, testCIDR)
 	expected, identity := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}, host.GetOverview().HostID
 	host.Stop()
@@ -37,8 +40,10 @@ func TestDaemonWithoutAllocationsChangesToTheStateOfALateDisk(t *testing.T) {
 	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
 	rebootHost(t, host)
 	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, directory+"-unmounted", unix.RENAME_EXCHANGE))
-	host.WaitUntil("the earlier identity", func(overview api.Overview) bool { return overview.HostID == identity })
-	host.WaitUntilServing()
+	host.WaitUntil("the next step", func(overview api.Overview) bool { return strings.Contains(overview.StorageError, "adopt-state") })
+	require.ErrorIs(t, host.StopWithResult(), provenance.ErrOtherState)
+	require.NoError(t, savedstate.Adopt(host.Config.Storage))
+	require.Equal(t, identity, host.Start().WaitUntilServing().HostID)
 	require.Equal(t, expected, host.ListAddresses())
 }
 

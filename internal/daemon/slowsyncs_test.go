@@ -31,7 +31,7 @@ func TestEachRequestThatWaitsForASlowDiskIsCounted(t *testing.T) {
 			assert.NoError(t, err)
 		}
 		var overview api.Overview
-		i.slowSyncs.addNotice(&overview, "/data")
+		i.store.AddNotices(&overview)
 		assert.Contains(t, fmt.Sprint(overview.Notices), "delayed 10 requests")
 		disk.SetInterceptor(nil)
 		time.Sleep(time.Minute)

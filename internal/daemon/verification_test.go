@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func TestSecondRebootDoesNotShortenALongDowntime(t *testing.T) {
@@ -25,7 +26,7 @@ func TestSecondRebootDoesNotShortenALongDowntime(t *testing.T) {
 	host := hosts[0]
 	host.Stop()
 	hosts[1].Stop()
-	lastAlivePath := filepath.Join(host.Config.Storage.DataDirectory, daemon.LastAliveFileName)
+	lastAlivePath := filepath.Join(host.Config.Storage.DataDirectory, savedstate.LastAliveFileName)
 	require.NoError(t, os.Chtimes(lastAlivePath, time.Time{}, time.Now().Add(-time.Hour)))
 	for rebootIndex := range 2 {
 		rebootHost(t, host)
@@ -41,7 +42,7 @@ func TestStateWithoutAMirrorIsVerifiedAgain(t *testing.T) {
 	host := hosts[0]
 	host.Stop()
 	hosts[1].Stop()
-	require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.DataDirectory, daemon.LastAliveFileName)))
+	require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.DataDirectory, savedstate.LastAliveFileName)))
 	require.NoError(t, os.Remove(filepath.Join(host.Config.Storage.RuntimeDirectory, "mirror", "state.log")))
 	_, err := host.Start().Allocate(t.Context(), "web", netip.Addr{})
 	daemontest.RequireCode(t, api.NotReady, err)

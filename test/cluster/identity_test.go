@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/daemon"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -35,7 +35,7 @@ func (f *fixture) captureImage(host *cluster.Host) string {
 
 // ageDisk makes the last use of a stopped host's disk an hour ago.
 func (f *fixture) ageDisk(host *cluster.Host) {
-	path := filepath.Join(host.DataDirectory, daemon.LastAliveFileName)
+	path := filepath.Join(host.DataDirectory, savedstate.LastAliveFileName)
 	require.NoError(f.t, os.WriteFile(path, nil, 0o600))
 	require.NoError(f.t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 }
@@ -231,7 +231,7 @@ func TestOperatorConfirmsStateAfterLongDowntime(t *testing.T) {
 
 	// The host has been allocating, so the next downtime is short.
 	f.waitUntil(func(t *assert.CollectT) {
-		info, err := os.Stat(filepath.Join(host.DataDirectory, daemon.LastAliveFileName))
+		info, err := os.Stat(filepath.Join(host.DataDirectory, savedstate.LastAliveFileName))
 		require.NoError(t, err)
 		require.Less(t, time.Since(info.ModTime()), waitTimeout*2)
 	})

@@ -26,6 +26,7 @@ import (
 	"ringlet/internal/cli"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/testbed/network"
 )
 
@@ -227,7 +228,7 @@ func copySavedHost(t *testing.T, fixtureDirectory string, expected hostState) *d
 
 func startSavedHost(t *testing.T, fixtureDirectory string, expected hostState) *daemontest.Host {
 	host := copySavedHost(t, fixtureDirectory, expected)
-	require.NoError(t, daemon.AdoptState(host.Config.Storage))
+	require.NoError(t, savedstate.Adopt(host.Config.Storage))
 	// The downtime is unknown, and no peer runs that could confirm the state.
 	_, err := client.Post[api.Empty](t.Context(), host.Start().Client, api.ConfirmStatePath, nil)
 	require.NoError(t, err)

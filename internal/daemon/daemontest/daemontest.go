@@ -51,7 +51,7 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	host := &Host{t: t, Config: daemon.Config{
 		Name: name, Site: site, MachineID: directory, Listen: drawListenAddress(), KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
 		InitListenDuration: time.Millisecond,
-		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run")},
+		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run"), LocationDirectory: directory},
 	}}
 	t.Cleanup(func() {
 		defer os.RemoveAll(directory)

@@ -44,3 +44,12 @@ func (f guardedFileSystem) ReadFileID(path string) (filesystem.FileID, error) {
 	}
 	return f.OS.ReadFileID(path)
 }
+
+// FindMountPoint returns the node's mount point for the data directory. In the pod, that directory
+// is always a mount point, so the location record would not show that the node's disk is missing.
+func (f guardedFileSystem) FindMountPoint(path string) (string, error) {
+	if path == f.mount.PodPath {
+		return f.mount.DiskPath, nil
+	}
+	return f.OS.FindMountPoint(path)
+}

@@ -1,6 +1,9 @@
 package storage
 
-import "ringlet/internal/platform/storage/logformat"
+import (
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
+)
 
 // compactLog replaces the state file of a healthy store with one that starts at
 // snapshot. It holds writerToken only to copy the tail: the snapshot's write, its
@@ -21,7 +24,7 @@ func (s *Store) compactLog(snapshot *Snapshot, predecessor *logFile, resolvedPat
 	}
 	w.discardFile(successor.frameFile)
 	if err == nil {
-		return errDataDirectoryChanged
+		return statedir.ErrChanged
 	}
 	return err
 }
@@ -34,7 +37,7 @@ func (s *Store) attachSuccessor(snapshot *Snapshot, predecessor, successor *logF
 	w := s.writer
 	tail, err := s.getFlushedTail(snapshot)
 	if err == nil && w.log != predecessor {
-		err = errDataDirectoryChanged
+		err = statedir.ErrChanged
 	}
 	if err == nil && len(tail.Entries) > 0 {
 		err = successor.appendFrame(tail)
@@ -76,7 +79,7 @@ func (s *Store) installSuccessor(successor *logFile) error {
 	s.acquireWriter()
 	err := s.getFailure()
 	if err == nil && !s.writer.areFilesLinked() {
-		err = errDataDirectoryChanged // The rename could replace another state.
+		err = statedir.ErrChanged // The rename could replace another state.
 	}
 	s.releaseWriter()
 	if err != nil {
@@ -87,7 +90,7 @@ func (s *Store) installSuccessor(successor *logFile) error {
 	w.installMutex.Lock()
 	defer w.installMutex.Unlock()
 	if w.successor != successor {
-		return errDataDirectoryChanged
+		return statedir.ErrChanged
 	}
 	if err := w.installLog(successor); err != nil {
 		// It is unknown which of the two files a crash would leave.

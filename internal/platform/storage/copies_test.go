@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,6 @@ func TestOlderCopyNeverDisplacesTheRunningState(t *testing.T) {
 	for _, isStopped := range []bool{false, true} {
 		t.Run(fmt.Sprintf("stopped=%t", isStopped), func(t *testing.T) {
 			host := startHost(t)
-			host.options.CheckAbandon = permitAbandon
 			killStore(host.store)
 			host.runScript("mv data first")
 			host.openStore(RestoredFromMirror)
@@ -30,29 +28,6 @@ func TestOlderCopyNeverDisplacesTheRunningState(t *testing.T) {
 			host.requireSurvivesReboot()
 		})
 	}
-}
-
-func TestNewerCopyDisplacesAnOlderOneWithAHigherSequence(t *testing.T) {
-	host := startHost(t)
-	host.options.CheckAbandon = permitAbandon
-	commonEntries := slices.Clone(host.expected)
-	host.rebootMachine()
-	host.runScript("mv data covered; cp -a covered data")
-	require.NoError(t, AdoptState(host.options))
-	host.openStore(IntactWithoutMirror)
-	host.saveEntries(1)
-	newerEntries := host.expected
-	host.rebootMachine()
-	host.runScript("mv data unmounted; mv covered data")
-	host.expected = commonEntries
-	host.openStore(IntactWithoutMirror)
-	host.saveEntries(5)
-	killStore(host.store)
-	host.openStore(Intact)
-	killStore(host.store)
-	host.runScript("mv data covered; mv unmounted data")
-	host.expected = newerEntries
-	host.openStore(IntactWithoutMirror)
 }
 
 func TestCoveredStateStaysUsableUntilItLacksALocalEntry(t *testing.T) {
@@ -72,7 +47,7 @@ func TestCoveredStateStaysUsableUntilItLacksALocalEntry(t *testing.T) {
 			if !isReplicated {
 				_, _, err := Open(host.options)
 				require.ErrorIs(t, err, ErrUnmounted)
-				require.NoError(t, os.Remove(formatMountRecordPath(disk.MountPoint)))
+				require.NoError(t, os.Remove(host.getRecordPath()))
 			}
 			host.openStore(expected)
 		})
@@ -102,8 +77,8 @@ func TestAdoptStateWithoutTheDiskAndTheMirrorNeedsACopy(t *testing.T) {
 	host, _ := startUnmountedHost(t)
 	killStore(host.store)
 	require.NoError(t, os.Remove(host.getMirrorPath()))
-	require.ErrorContains(t, AdoptState(host.options), "the state file is missing")
+	require.ErrorContains(t, host.adoptState(), "the state file is missing")
 	host.runScript("cp -a unmounted/. data")
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -21,7 +23,7 @@ func TestDamageAtEveryOffset(t *testing.T) {
 	require.NoError(t, workload.saveEntry(10, false))
 	killStore(workload.store)
 	w := workload.store.writer
-	original, err := w.readFile(w.statePath)
+	original, err := w.FileSystem.ReadFile(w.StatePath)
 	require.NoError(t, err)
 
 	requireOutcome := func(fileSystem *crashfs.FileSystem, offset int, outcome Outcome, expected []string) {
@@ -33,12 +35,12 @@ func TestDamageAtEveryOffset(t *testing.T) {
 	for offset := range w.log.end {
 		for _, damage := range [][]byte{{original[offset] ^ 1<<(offset%8)}, make([]byte, w.log.end-offset)} {
 			withMirror := workload.fileSystem.CloneAfterKill(0)
-			file, err := withMirror.OpenFile(w.statePath)
+			file, err := withMirror.OpenFile(w.StatePath)
 			require.NoError(t, err)
 			_, err = file.WriteAt(damage, int64(offset))
 			require.NoError(t, err)
 			withoutMirror := withMirror.CloneAfterKill(0)
-			require.NoError(t, withoutMirror.Remove(w.mirrorPath))
+			require.NoError(t, withoutMirror.Remove(w.MirrorPath))
 			requireOutcome(withMirror, offset, RestoredFromMirror, workload.appended)
 			requireOutcome(withoutMirror, offset, StateArchived, nil)
 		}
@@ -56,23 +58,23 @@ func TestChangedFileSize(t *testing.T) {
 		host.rebootMachine()
 		require.NoError(t, os.Truncate(host.getStatePath(), size))
 		recovery := host.openStore(StateArchived)
-		require.Equal(t, CauseCorrupt, recovery.Cause)
-		require.FileExists(t, filepath.Join(recovery.Path, stateFileName))
+		require.Equal(t, provenance.CauseCorrupt, recovery.Cause)
+		require.FileExists(t, filepath.Join(recovery.Path, statedir.StateFileName))
 	}
 }
 
 func FuzzParseMirror(f *testing.F) {
 	const seed = 1
-	mirror := append(encodeMirrorPreamble(2, seed), logformat.EncodeHeader(logformat.Header{})...)
+	mirror := append(logformat.EncodeMirrorPreamble(2, seed), logformat.EncodeHeader(logformat.Header{})...)
 	for sequence := range uint64(3) {
 		frame := logformat.Frame{Sequence: sequence, Entries: logformat.AppendEntry(nil, testKind, []byte("payload"))}
-		mirror = logformat.AppendFrame(mirror, frame, 0, len(mirror)-mirrorPreambleSize)
+		mirror = logformat.AppendFrame(mirror, frame, 0, len(mirror)-logformat.MirrorPreambleSize)
 		f.Add(mirror)
 	}
-	expected, err := parseMirror(mirror, seed)
+	expected, err := logformat.ParseMirror(mirror, seed)
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if contents, err := parseMirror(data, seed); err == nil {
+		if contents, err := logformat.ParseMirror(data, seed); err == nil {
 			require.Equal(t, expected.State, contents.State)
 		}
 	})

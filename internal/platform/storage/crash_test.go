@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -20,7 +21,7 @@ const memoryPaddingSize = 4096
 
 func createMemoryOptions(fileSystem *crashfs.FileSystem) Options {
 	return Options{
-		DataDirectory: "/data", RuntimeDirectory: crashfs.VolatileDirectory,
+		DataDirectory: "/data", RuntimeDirectory: crashfs.VolatileDirectory, LocationDirectory: "/etc",
 		FileSystem: fileSystem, Machine: testMachine, paddingSize: memoryPaddingSize, stallTimeout: testStallTimeout,
 	}
 }
@@ -125,8 +126,8 @@ func (w *crashWorkload) checkCrash(seed uint64) error {
 
 // checkMarker verifies that the marker holds at least promisedSequence.
 func checkMarker(fileSystem *crashfs.FileSystem, promisedSequence uint64) error {
-	markers, err := (&directories{fileSystem: fileSystem}).listMarkers("/data")
-	if promisedSequence > 0 && (len(markers) != 1 || markers[0].sequence < promisedSequence) {
+	markers, err := (&statedir.Directories{Config: statedir.Config{FileSystem: fileSystem}}).ListMarkers("/data")
+	if promisedSequence > 0 && (len(markers) != 1 || markers[0].Sequence < promisedSequence) {
 		return fmt.Errorf("markers are %v after a promise of sequence %d", markers, promisedSequence)
 	}
 	return err
@@ -138,9 +139,9 @@ func (w *crashWorkload) checkMirror() error {
 	if err != nil {
 		return err
 	}
-	mirror, _, err := locked.readMirror(location{ResolvedPath: locked.dataDirectory})
-	if mirror != nil && mirror.State.Sequence < w.acknowledgedSequence {
-		return fmt.Errorf("the mirror ends at sequence %d, expected %d", mirror.State.Sequence, w.acknowledgedSequence)
+	found, err := locked.Observe()
+	if found.Mirror.IsValid() && found.Mirror.Sequence < w.acknowledgedSequence {
+		return fmt.Errorf("the mirror ends at sequence %d, expected %d", found.Mirror.Sequence, w.acknowledgedSequence)
 	}
 	return err
 }
@@ -294,7 +295,7 @@ func restartAfterFailedSync(t *testing.T, hasMirror bool) (recoveredSequence uin
 	require.ErrorIs(t, workload.saveEntry(memoryPaddingSize/2, false), syscall.ENOSPC)
 	killStore(workload.store)
 	if !hasMirror {
-		require.NoError(t, workload.fileSystem.Remove(workload.store.writer.mirrorPath))
+		require.NoError(t, workload.fileSystem.Remove(workload.store.writer.MirrorPath))
 	}
 	seed := uint64(0)
 	workload.fileSystem.SetInterceptor(func(crashfs.Operation, string) error {
@@ -312,7 +313,7 @@ func restartAfterFailedSync(t *testing.T, hasMirror bool) (recoveredSequence uin
 func TestKillDuringRestoreFromMirror(t *testing.T) {
 	workload := startMemoryWorkload(t)
 	killStore(workload.store)
-	file, err := workload.fileSystem.OpenFile("/data/" + stateFileName)
+	file, err := workload.fileSystem.OpenFile("/data/" + statedir.StateFileName)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte(strings.Repeat("x", 100)), 0)
 	require.NoError(t, err)
@@ -337,22 +338,21 @@ func TestPowerLossDuringAdoptState(t *testing.T) {
 	createMovedOptions := func(fileSystem *crashfs.FileSystem) Options {
 		options := createMemoryOptions(fileSystem)
 		options.Machine = MachineIdentity{MachineID: "machine-2", BootID: "boot-2"}
-		options.CheckAbandon = permitAbandon
 		return options
 	}
 	seed := uint64(0)
 	workload.fileSystem.SetInterceptor(func(crashfs.Operation, string) error {
 		for range 3 {
 			seed++
-			host := &testHost{t: t, options: createMovedOptions(workload.fileSystem.CloneAfterPowerLoss(seed)), expected: workload.appended}
-			require.NoError(t, AdoptState(host.options))
+			host := &testHost{t: t, options: createMovedOptions(workload.fileSystem.CloneAfterPowerLoss(seed)), expected: workload.appended, permitsReplacement: true}
+			require.NoError(t, host.adoptState())
 			host.openStore(IntactWithoutMirror)
 		}
 		return nil
 	})
-	host := &testHost{t: t, options: createMovedOptions(workload.fileSystem)}
+	host := &testHost{t: t, options: createMovedOptions(workload.fileSystem), permitsReplacement: true}
 	host.openStore(StateArchived)
 	host.saveEntries(1)
 	killStore(host.store)
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 }

@@ -19,11 +19,6 @@ func TestBootWaitsForADiskThatIsMountedAboveTheParentDirectory(t *testing.T) {
 	host.openStore(Fresh)
 }
 
-func TestSystemFilesystemGetsNoMountRecord(t *testing.T) {
-	require.Equal(t, []string{"/var/lib/ringlet", "/var/lib"}, listRecordableMountPoints("/var/lib/ringlet"))
-	require.Equal(t, []string{"/data/ringlet", "/data"}, listRecordableMountPoints("/data/ringlet"))
-}
-
 func TestStateMovesBackFromANestedDiskToTheOuterOne(t *testing.T) {
 	for _, subdirectory := range []string{"ringlet", "services/ringlet"} {
 		host, outer := rebootWithoutDisk(t, subdirectory)
@@ -31,13 +26,13 @@ func TestStateMovesBackFromANestedDiskToTheOuterOne(t *testing.T) {
 		nested := createRemovableDisk(t, host.options.DataDirectory)
 		host.runScript(fmt.Sprintf("mv %q/* %q", nested.mountPoint, nested.source))
 		nested.mountDisk()
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		host.openStore(IntactWithoutMirror)
 		host.saveEntries(1)
 		host.rebootMachine()
 		nested.unmountDisk()
 		host.runScript(fmt.Sprintf("mv %q/* %q", nested.source, nested.mountPoint))
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		host.openStore(IntactWithoutMirror)
 		host.requireSurvivesReboot()
 	}

@@ -7,26 +7,28 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
 
 // directoryFaults are the ways to lose or roll back a data directory. Each script
 // runs after "cp -a data backup" and further acknowledged entries.
 var directoryFaults = []struct {
 	name, script string
-	cause        Cause
+	cause        provenance.Cause
 }{
-	{"directory deleted", "rm -r data", CauseMissing},
-	{"files deleted", "rm data/*", CauseMissing},
-	{"state file deleted", "rm data/state.log", CauseCorrupt},
-	{"state file emptied", ": > data/state.log", CauseCorrupt},
-	{"marker deleted", "rm data/marker-*", CauseMoved},
-	{"directory replaced", "rm -r data; cp -a backup data", CauseMoved},
-	{"directory swapped", "mv data old; mv backup data", CauseMoved},
-	{"files replaced", "rm data/*; cp -a backup/. data", CauseMoved},
-	{"files overwritten", "cp -a backup/. data", CauseStale},
-	{"files overwritten and others deleted", "rm data/marker-*; cp -a backup/. data", CauseMoved},
-	{"state file replaced by rename", "mv backup/state.log data", CauseStale},
+	{"directory deleted", "rm -r data", provenance.CauseMissing},
+	{"files deleted", "rm data/*", provenance.CauseMissing},
+	{"state file deleted", "rm data/state.log", provenance.CauseCorrupt},
+	{"state file emptied", ": > data/state.log", provenance.CauseCorrupt},
+	{"marker deleted", "rm data/marker-*", provenance.CauseMoved},
+	{"directory replaced", "rm -r data; cp -a backup data", provenance.CauseMoved},
+	{"directory swapped", "mv data old; mv backup data", provenance.CauseMoved},
+	{"files replaced", "rm data/*; cp -a backup/. data", provenance.CauseMoved},
+	{"files overwritten", "cp -a backup/. data", provenance.CauseStale},
+	{"files overwritten and others deleted", "rm data/marker-*; cp -a backup/. data", provenance.CauseMoved},
+	{"state file replaced by rename", "mv backup/state.log data", provenance.CauseStale},
 }
 
 // The data directory is deleted or rolled back while containers run.
@@ -34,13 +36,13 @@ var directoryFaults = []struct {
 func TestLostOrRolledBackDataDirectory(t *testing.T) {
 	for _, fault := range directoryFaults {
 		requireEmptyStore := func(host *testHost) {
-			if fault.cause == CauseMissing {
+			if fault.cause == provenance.CauseMissing {
 				host.openStore(Fresh)
 				return
 			}
 			recovery := host.openStore(StateArchived)
 			require.Equal(host.t, fault.cause, recovery.Cause, recovery.Reason)
-			require.FileExists(host.t, filepath.Join(recovery.Path, reasonFileName))
+			require.FileExists(host.t, filepath.Join(recovery.Path, "reason.txt"))
 		}
 		for name, run := range map[string]func(*testHost){
 			"while stopped": func(host *testHost) {
@@ -107,7 +109,7 @@ func TestCloneIsArchived(t *testing.T) {
 			clone := &testHost{t: t, options: original.options}
 			clone.options.DataDirectory += "2"
 			clone.options.RuntimeDirectory += "2"
-			require.Equal(t, CauseMoved, clone.openStore(StateArchived).Cause)
+			require.Equal(t, provenance.CauseMoved, clone.openStore(StateArchived).Cause)
 			clone.saveEntries(1)
 
 			original.saveEntries(1)
@@ -160,7 +162,7 @@ func TestFilesystemSnapshotRollback(t *testing.T) {
 	require.NoError(t, host.store.SyncPromise(host.appendEntry()))
 	killStore(host.store)
 	host.runScript(rollbackScript)
-	require.Equal(t, CauseStale, host.openStore(RestoredFromMirror).Cause)
+	require.Equal(t, provenance.CauseStale, host.openStore(RestoredFromMirror).Cause)
 
 	host.rebootMachine()
 	host.runScript(rollbackScript)
@@ -224,6 +226,8 @@ func TestMirrorOfAnotherDataDirectoryIsIgnored(t *testing.T) {
 	second.openStore(Fresh)
 	second.saveEntries(9)
 	killStore(second.store)
+	first.requireOpenFails(provenance.ErrOtherState)
+	require.NoError(t, os.Remove(first.getRecordPath()))
 	first.openStore(IntactWithoutMirror)
 }
 
@@ -252,7 +256,7 @@ func TestRollbackOfBothDirectoriesIsDetected(t *testing.T) {
 	host.saveEntries(1)
 	killStore(host.store)
 	host.runScript("cp -a backup/. .")
-	require.Equal(t, CauseStale, host.openStore(StateArchived).Cause)
+	require.Equal(t, provenance.CauseStale, host.openStore(StateArchived).Cause)
 }
 
 func TestRestoreFromMirrorKeepsForeignState(t *testing.T) {
@@ -261,7 +265,7 @@ func TestRestoreFromMirrorKeepsForeignState(t *testing.T) {
 	killStore(other.store)
 	require.NoError(t, os.RemoveAll(host.options.DataDirectory))
 	require.NoError(t, os.Rename(other.options.DataDirectory, host.options.DataDirectory))
-	require.FileExists(t, filepath.Join(host.openStore(RestoredFromMirror).Path, stateFileName))
+	require.FileExists(t, filepath.Join(host.openStore(RestoredFromMirror).Path, statedir.StateFileName))
 }
 
 func TestUnknownVersionStopsOpen(t *testing.T) {
@@ -273,7 +277,7 @@ func TestUnknownVersionStopsOpen(t *testing.T) {
 	setVersion(logformat.Version + 1)
 	_, _, err := Open(host.options)
 	require.ErrorIs(t, err, ErrUnknownVersion)
-	require.ErrorIs(t, AdoptState(host.options), ErrUnknownVersion)
+	require.ErrorIs(t, host.adoptState(), ErrUnknownVersion)
 	setVersion(logformat.Version)
 	host.openStore(Intact)
 }

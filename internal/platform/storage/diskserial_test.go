@@ -25,7 +25,7 @@ func TestStateOnDiskWithOtherDiskSerialIsArchived(t *testing.T) {
 	require.Equal(t, IntactWithoutMirror, boot("serial=vol-2"))
 
 	options.Machine.DiskSerial = "serial=vol-3"
-	require.NoError(t, AdoptState(options))
+	require.NoError(t, adoptState(options, false))
 	require.Equal(t, IntactWithoutMirror, boot("serial=vol-3"))
 }
 

@@ -1,13 +1,11 @@
 package storage
 
 import (
-	"fmt"
 	"hash/crc32"
-	"math/rand/v2"
-	"path/filepath"
 
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
 
 // maxRetainedBufferSize bounds the buffers that are kept for reuse, so that one
@@ -35,14 +33,14 @@ type frameFile struct {
 
 // createFrameFile writes header and snapshot to a temporary
 // file in directory, starting at offset base.
-func (d *directories) createFrameFile(directory string, base int, header logformat.Header, snapshot logformat.Frame) (*frameFile, error) {
-	path := filepath.Join(directory, fmt.Sprintf(temporaryNameFormat, rand.Uint64()))
-	file, err := d.fileSystem.CreateFile(path)
+func (w *writer) createFrameFile(directory string, base int, header logformat.Header, snapshot logformat.Frame) (*frameFile, error) {
+	path := statedir.DrawTemporaryPath(directory)
+	file, err := w.FileSystem.CreateFile(path)
 	if err != nil {
 		return nil, err
 	}
 	created := &frameFile{file: file, temporaryPath: path, header: header, base: base, end: logformat.HeaderSize}
-	created.fileID, err = d.fileSystem.ReadFileID(path)
+	created.fileID, err = w.FileSystem.ReadFileID(path)
 	if err == nil {
 		encoded := logformat.EncodeHeader(header)
 		created.checksum = crc32.ChecksumIEEE(encoded)
@@ -52,17 +50,17 @@ func (d *directories) createFrameFile(directory string, base int, header logform
 		err = created.writeFrame(snapshot)
 	}
 	if err != nil {
-		d.discardFile(created)
+		w.discardFile(created)
 		return nil, err
 	}
 	return created, nil
 }
 
 // discardFile closes discarded, and deletes it unless it has been installed.
-func (d *directories) discardFile(discarded *frameFile) {
-	closeHandle(discarded.file)
-	if err := d.removeIfPresent(discarded.temporaryPath); err != nil {
-		d.logger.Warn("a temporary file remains until the next start", "error", err)
+func (w *writer) discardFile(discarded *frameFile) {
+	filesystem.Close(discarded.file)
+	if err := w.RemoveIfPresent(discarded.temporaryPath); err != nil {
+		w.Logger.Warn("a temporary file remains until the next start", "error", err)
 	}
 }
 

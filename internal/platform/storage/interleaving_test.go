@@ -12,6 +12,7 @@ import (
 
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -51,7 +52,7 @@ func TestDataDirectoryIsDeletedAtEachStepOfASnapshot(t *testing.T) {
 	for deletionIndex := int64(1); ; deletionIndex++ {
 		workload := startMemoryWorkload(t)
 		var stepCount atomic.Int64
-		predecessor, expectedError := workload.store.writer.log, errDataDirectoryChanged
+		predecessor, expectedError := workload.store.writer.log, statedir.ErrChanged
 		workload.fileSystem.SetInterceptor(func(operation crashfs.Operation, _ string) error {
 			// A repair waits for the installation, which is a rename and a directory sync.
 			isInstalling := operation == crashfs.Rename || operation == crashfs.SyncDirectory
@@ -59,8 +60,8 @@ func TestDataDirectoryIsDeletedAtEachStepOfASnapshot(t *testing.T) {
 				if workload.store.writer.log != predecessor {
 					expectedError = nil // Only the marking of the predecessor remains.
 				}
-				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.marker.path))
-				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.statePath))
+				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.marker.Path))
+				assert.NoError(t, workload.fileSystem.Remove(workload.store.writer.StatePath))
 				assert.NoError(t, workload.saveEntry(80, false))
 			}
 			return nil
@@ -168,6 +169,6 @@ func TestRewrittenStateIsReadBackFromTheDevice(t *testing.T) {
 	workload := startMemoryWorkload(t)
 	workload.failOperations(false, crashfs.SyncData)
 	require.Error(t, workload.saveEntry(8*memoryPaddingSize, false))
-	workload.store.writer.fileSystem = writeLosingDisk{workload.fileSystem}
+	workload.store.writer.FileSystem = writeLosingDisk{workload.fileSystem}
 	require.ErrorIs(t, workload.commitSnapshot(), logformat.ErrCorrupt)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
 
 // defaultPaddingSize is the zero-filled space of a new state file.
@@ -27,17 +28,17 @@ type logFile struct {
 }
 
 // createLogFile writes and syncs a temporary state file that holds snapshot and the entries of tail.
-func (d *directories) createLogFile(header logformat.Header, snapshot, tail logformat.Frame) (*logFile, error) {
+func (w *writer) createLogFile(header logformat.Header, snapshot, tail logformat.Frame) (*logFile, error) {
 	header.Salt = rand.Uint64()
 	// On ext4 without a journal, fdatasync also writes the file's inode block if
 	// that is dirty, and each commit dirties the marker's and the directory's inodes.
-	releaseInodes := d.fileSystem.ReserveInodes(d.dataDirectory)
-	file, err := d.createFrameFile(d.dataDirectory, 0, header, snapshot)
+	releaseInodes := w.FileSystem.ReserveInodes(w.DataDirectory)
+	file, err := w.createFrameFile(w.DataDirectory, 0, header, snapshot)
 	releaseInodes()
 	if err != nil {
 		return nil, err
 	}
-	log := &logFile{frameFile: file, snapshotEnd: file.end, paddingSize: d.paddingSize}
+	log := &logFile{frameFile: file, snapshotEnd: file.end, paddingSize: w.paddingSize}
 	log.detectChanges()
 	if len(tail.Entries) > 0 {
 		err = log.writeFrame(tail)
@@ -46,7 +47,7 @@ func (d *directories) createLogFile(header logformat.Header, snapshot, tail logf
 		err = log.extendTo(log.end + log.paddingSize)
 	}
 	if err != nil {
-		d.discardFile(file)
+		w.discardFile(file)
 		return nil, err
 	}
 	return log, nil
@@ -109,7 +110,7 @@ func (l *logFile) verifyContents() error {
 	if err := l.file.DropCache(); err != nil {
 		return err
 	}
-	data, err := readContents(l.file)
+	data, err := statedir.ReadContents(l.file)
 	if err != nil {
 		return err
 	}

@@ -27,9 +27,9 @@ func TestAdoptionBeforeTheMountRefusesTheCoveredCopy(t *testing.T) {
 			// As after a move of the root filesystem, the old copy counts as moved.
 			host.runScript("cp -a data copy; rm -r data; mv copy data")
 			if isArchived {
-				host.runScript("mv data archive; mkdir data; mv archive data/" + fmt.Sprintf(archiveNameFormat, 1, CauseMoved))
+				host.runScript("mv data archive; mkdir data; mv archive data/" + "set-aside-000001-moved")
 			}
-			require.ErrorIs(t, AdoptState(host.options), ErrUnmounted)
+			require.ErrorIs(t, host.adoptState(), ErrUnmounted)
 			host.requireOpenNeedsDisk(disk)
 		})
 	}

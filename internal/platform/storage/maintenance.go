@@ -122,7 +122,7 @@ func (s *Store) runMaintenance(limits thresholds) {
 		err = s.writer.extendLog()
 	}
 	if err != nil {
-		s.writer.logger.Error("a background write failed", "error", s.recordFailure(err))
+		s.writer.Logger.Error("a background write failed", "error", s.recordFailure(err))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -19,12 +19,12 @@ func (s *Store) MonitorDataDirectory(ctx context.Context) {
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	polling.Go(func() { s.PollDataDirectory(ctx) })
-	watcher, err := watch.New(s.writer.statePath)
+	watcher, err := watch.New(s.writer.StatePath)
 	if err == nil {
 		err = watcher.Run(ctx, func() { s.checkDataDirectory(true) })
 	}
 	if err != nil {
-		s.writer.logger.Info("cannot watch the data directory; polling it", "interval", monitorPollInterval, "error", err)
+		s.writer.Logger.Info("cannot watch the data directory; polling it", "interval", monitorPollInterval, "error", err)
 	}
 }
 
@@ -55,6 +55,6 @@ func (s *Store) checkDataDirectory(readsContents bool) {
 		w.log.changes.isSuspect = true
 	}
 	if err := w.ensureIntact(); err != nil {
-		w.logger.Error("cannot restore the data directory", "error", s.recordFailure(err))
+		w.Logger.Error("cannot restore the data directory", "error", s.recordFailure(err))
 	}
 }

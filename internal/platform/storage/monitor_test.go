@@ -43,9 +43,9 @@ func checkIdleRestore(t *testing.T, monitor func(*Store, context.Context), scrip
 func (h *testHost) checkDataDirectory(t *assert.CollectT) {
 	h.store.acquireWriter()
 	defer h.store.releaseWriter()
-	data, err := h.store.writer.inspectState(h.store.writer.dataDirectory)
+	data, err := h.store.writer.InspectState(h.store.writer.DataDirectory)
 	require.NoError(t, err)
 	require.NoError(t, h.store.Err())
-	require.Empty(t, data.cause, data.reason)
-	require.EqualValues(t, len(h.expected), data.contents.State.Sequence)
+	require.Empty(t, data.Cause, data.Reason)
+	require.EqualValues(t, len(h.expected), data.Contents.State.Sequence)
 }

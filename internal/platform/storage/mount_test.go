@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -57,7 +60,7 @@ func (h *testHost) requireSurvivesReboot() {
 
 func (h *testHost) readArchive(name string) (payloads []string) {
 	h.t.Helper()
-	data, err := os.ReadFile(filepath.Join(h.options.DataDirectory, name, stateFileName))
+	data, err := os.ReadFile(filepath.Join(h.options.DataDirectory, name, statedir.StateFileName))
 	require.NoError(h.t, err)
 	contents, err := logformat.Parse(data)
 	require.NoError(h.t, err)
@@ -95,6 +98,8 @@ func TestRestartWithoutTheDiskAndTheMirrorTakesNoNewIdentity(t *testing.T) {
 	require.NoError(t, os.Remove(host.getMirrorPath()))
 	_, _, err := Open(host.options)
 	require.ErrorIs(t, err, ErrUnmounted)
+	require.ErrorIs(t, Reset(host.options), ErrUnmounted)
+	host.options.IsDiskLost = true
 	require.NoError(t, Reset(host.options))
 	host.openStore(Fresh)
 }
@@ -102,8 +107,8 @@ func TestRestartWithoutTheDiskAndTheMirrorTakesNoNewIdentity(t *testing.T) {
 func TestAdoptStateAcceptsTheDirectoryUnderTheMountPoint(t *testing.T) {
 	host, _ := startUnmountedHost(t)
 	killStore(host.store)
-	require.NoError(t, AdoptState(host.options))
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
+	require.NoError(t, host.adoptState())
 	host.openStore(Intact)
 	host.requireSurvivesReboot()
 }
@@ -119,61 +124,59 @@ func mountLate(host *testHost) (earlierEntries []string) {
 	return earlierEntries
 }
 
-func TestLateMountKeepsTheRunningStateIfItIsNeeded(t *testing.T) {
+// Neither state is archived until the operator has chosen one.
+func TestSecondStateSuspendsChanges(t *testing.T) {
 	for _, isStopped := range []bool{false, true} {
-		t.Run(fmt.Sprintf("stopped=%t", isStopped), func(t *testing.T) {
-			host := startHost(t)
-			earlierEntries := mountLate(host)
-			if isStopped {
+		for _, keepsRunningState := range []bool{false, true} {
+			t.Run(fmt.Sprintf("stopped=%t/keepsRunningState=%t", isStopped, keepsRunningState), func(t *testing.T) {
+				host := startHost(t)
+				earlierEntries := mountLate(host)
+				laterEntries := host.expected
+				if isStopped {
+					killStore(host.store)
+					host.openStore(RestoredFromMirror)
+				}
+				host.requireRefusal(provenance.ErrOtherState)
+				if keepsRunningState {
+					host.runScript("test ! -e data/set-aside-*; mv data unmounted; mv covered data")
+					require.NoError(t, beginSnapshotOf(host.store, host.expected).Commit())
+					host.requireSurvivesReboot()
+					return
+				}
 				killStore(host.store)
-				host.openStore(RestoredFromMirror)
-			}
-			host.requireSurvivesReboot()
-
-			killStore(host.store)
-			host.options.CheckAbandon, host.options.ArchiveName, host.expected = permitAbandon, "set-aside-000001-moved", earlierEntries
-			require.NoError(t, AdoptState(host.options))
-			host.openStore(IntactWithoutMirror)
-		})
+				require.ErrorContains(t, host.adoptState(), "is not empty")
+				host.permitsReplacement, host.expected = true, earlierEntries
+				require.NoError(t, host.adoptState())
+				host.openStore(IntactWithoutMirror)
+				require.Equal(t, laterEntries, host.readArchive("set-aside-000001-displaced"))
+				host.requireSurvivesReboot()
+			})
+		}
 	}
 }
 
-func TestLateMountDisplacesAnUnneededState(t *testing.T) {
-	for _, isStopped := range []bool{false, true} {
-		t.Run(fmt.Sprintf("stopped=%t", isStopped), func(t *testing.T) {
-			host := startHost(t)
-			host.options.CheckAbandon = permitAbandon
-			earlierEntries := mountLate(host)
-			if !isStopped {
-				host.requireRefusal(errDisplaced)
-				<-host.store.Displaced()
-			}
-			killStore(host.store)
-			laterEntries := host.expected
-			host.expected = earlierEntries
-			host.openStore(IntactWithoutMirror)
-			require.Equal(t, laterEntries, host.readArchive("set-aside-000001-displaced"))
-		})
-	}
-}
-
-// An earlier move has left a usable copy of the same state under the mount point.
-func TestLateMountKeepsAForkOfTheRunningState(t *testing.T) {
-	host := startHost(t)
-	commonEntries := host.expected[:3:3]
-	host.rebootMachine()
-	host.runScript("mv data covered; cp -a covered data")
-	require.NoError(t, AdoptState(host.options))
-	host.openStore(IntactWithoutMirror)
-	host.saveEntries(1)
+// An earlier move has left a usable copy of the same state under the mount point of a host without a location record.
+func TestNewerCopyOfTheRunningStateSuspendsChanges(t *testing.T) {
+	host := &testHost{t: t, options: createOptions(t)}
+	host.options.LocationDirectory = ""
+	host.openStore(Fresh)
+	host.saveEntries(3)
+	commonEntries := slices.Clone(host.expected)
+	host.moveToCopy()
 	forkEntries := host.expected
 	host.rebootMachine()
 	host.runScript("mv data unmounted; mv covered data")
 	host.expected = commonEntries
 	host.openStore(IntactWithoutMirror)
+	// The running copy has the higher sequence, and a restart must not forget from where.
+	host.saveEntries(5)
+	killStore(host.store)
+	host.openStore(Intact)
 	host.runScript("mv data covered; mv unmounted data")
-	host.saveEntries(1)
-	require.Equal(t, forkEntries, host.readArchive("set-aside-000001-moved"))
+	host.requireRefusal(provenance.ErrOtherState)
+	host.rebootMachine()
+	host.expected = forkEntries
+	host.openStore(IntactWithoutMirror)
 }
 
 func TestBlockLevelCopyOfAnIdleDiskIsNoticed(t *testing.T) {
@@ -204,7 +207,7 @@ func TestMirrorOfALostDirectoryCanBeAdoptedAtAnotherPath(t *testing.T) {
 	host.options.DataDirectory += "2"
 	host.openStore(Fresh)
 	killStore(host.store)
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.expected = expected
 	host.openStore(IntactWithoutMirror)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -23,8 +24,8 @@ func TestDiskOfAnotherMachineThatIsMountedLateCanBeAdopted(t *testing.T) {
 			}
 			host.saveEntries(1)
 			killStore(host.store)
-			host.options.CheckAbandon, host.expected = permitAbandon, movedEntries
-			require.NoError(t, AdoptState(host.options))
+			host.permitsReplacement, host.expected = true, movedEntries
+			require.NoError(t, host.adoptState())
 			host.openStore(IntactWithoutMirror)
 		})
 	}
@@ -39,16 +40,16 @@ func TestAdoptStateChecksTheStateThatHasServedAtAnotherPath(t *testing.T) {
 	host.saveEntries(1)
 	killStore(host.store)
 	host.options.DataDirectory += "2"
-	require.ErrorContains(t, AdoptState(host.options), "it is not empty")
+	require.ErrorContains(t, host.adoptState(), "/data is not empty")
 
-	host.options.CheckAbandon = permitAbandon
-	require.NoError(t, AdoptState(host.options))
+	host.permitsReplacement = true
+	require.NoError(t, host.adoptState())
 	require.Equal(t, host.expected, host.readArchive("set-aside-000001-displaced"))
 	host.expected = movedEntries
 	host.openStore(IntactWithoutMirror)
 }
 
-func TestAdoptStateChecksTheStateThatServedAtTheDefaultPathBeforeAReboot(t *testing.T) {
+func TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot(t *testing.T) {
 	host := startHost(t)
 	movedEntries := host.expected
 	host.rebootMachine()
@@ -56,12 +57,11 @@ func TestAdoptStateChecksTheStateThatServedAtTheDefaultPathBeforeAReboot(t *test
 	host.openStore(Fresh)
 	host.saveEntries(1)
 	host.rebootMachine()
-	host.options.DefaultDirectory = host.options.DataDirectory
 	host.options.DataDirectory += "2"
-	require.ErrorContains(t, AdoptState(host.options), "another state has served since the move")
+	require.ErrorContains(t, host.adoptState(), "/data is not empty")
 
-	host.options.CheckAbandon = permitAbandon
-	require.NoError(t, AdoptState(host.options))
+	host.permitsReplacement = true
+	require.NoError(t, host.adoptState())
 	host.expected = movedEntries
 	host.openStore(IntactWithoutMirror)
 }
@@ -73,30 +73,24 @@ func continueAtAnotherPath(t *testing.T) (*testHost, Options) {
 	previous := host.options
 	host.runScript("cp -a data data2")
 	host.options.DataDirectory += "2"
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 	host.saveEntries(1)
 	killStore(host.store)
 	return host, previous
 }
 
-// Commit a80d4a5 neither writes nor updates the location file, and does not mark the previous copy.
+// Commit a80d4a5 neither writes nor updates the manifest and the location record.
 func TestCopyAtThePreviousPathDoesNotOpenBesideAnOlderReleasesMirror(t *testing.T) {
-	for _, isRollback := range []bool{false, true} {
+	for _, script := range []string{"rm run/mirror/manifest.json", "sed -i s/data2/data/g run/mirror/manifest.json"} {
 		host, previous := continueAtAnotherPath(t)
-		host.runScript("rm -f data/adopted-copy")
-		locationPath := filepath.Join(previous.RuntimeDirectory, mirrorDirectoryName, locationFileName)
-		if isRollback {
-			host.runScript(fmt.Sprintf("sed -i s/data2/data/g %q", locationPath))
-		} else {
-			require.NoError(t, os.Remove(locationPath))
-		}
-		require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+		host.runScript("rm -r etc; " + script)
+		require.ErrorContains(t, adoptState(previous, false), "older than the mirror")
 		_, _, err := Open(previous)
 		require.ErrorContains(t, err, "older than the mirror")
 		host.runScript("mv data data3")
 		previous.DataDirectory += "3"
-		require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+		require.ErrorContains(t, adoptState(previous, false), "older than the mirror")
 		host.openStore(Intact)
 	}
 }
@@ -105,7 +99,7 @@ func TestCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
 	host, previous := continueAtAnotherPath(t)
 	host.rebootMachine()
 	previous.Machine = host.options.Machine
-	require.ErrorContains(t, AdoptState(previous), "has later changes")
+	require.ErrorContains(t, adoptState(previous, false), "has later changes")
 	_, _, err := Open(previous)
 	require.ErrorContains(t, err, host.options.DataDirectory)
 	host.openStore(IntactWithoutMirror)
@@ -116,6 +110,28 @@ func TestCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
 	host.openStore(Fresh)
 }
 
+// The earlier copy is not marked, so it needs to be neither reachable nor known to the boot of the adoption.
+func TestCopyThatWasOutOfReachAtTheAdoptionDoesNotOpen(t *testing.T) {
+	for _, isAdoptedByOlderRelease := range []bool{false, true} {
+		host := startHost(t)
+		host.rebootMachine()
+		host.runScript("mv data hidden; cp -a hidden data2")
+		previous := host.options.DataDirectory
+		host.options.DataDirectory += "2"
+		if isAdoptedByOlderRelease {
+			host.runAsOlderRelease(func() { require.NoError(t, host.adoptState()) })
+		} else {
+			require.NoError(t, host.adoptState())
+		}
+		host.openStore(IntactWithoutMirror)
+		host.saveEntries(1)
+		host.rebootMachine()
+		host.runScript("mv hidden data")
+		host.options.DataDirectory = previous
+		host.requireOpenFails(provenance.ErrOtherState)
+	}
+}
+
 func TestAdoptionAtAnotherPathCanBeUndone(t *testing.T) {
 	for _, script := range []string{"true", "cp -a data2/. data"} {
 		host := startHost(t)
@@ -123,13 +139,13 @@ func TestAdoptionAtAnotherPathCanBeUndone(t *testing.T) {
 		host.runScript("cp -a data data2")
 		moved := host.options
 		moved.DataDirectory += "2"
-		require.NoError(t, AdoptState(moved))
+		require.NoError(t, adoptState(moved, false))
 		host.runScript(script)
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		_, _, err := Open(moved)
-		require.ErrorContains(t, err, "was adopted in")
-		require.NoError(t, AdoptState(moved))
-		require.NoError(t, AdoptState(host.options))
+		require.ErrorContains(t, err, "from before an adoption")
+		require.NoError(t, adoptState(moved, false))
+		require.NoError(t, host.adoptState())
 		host.openStore(IntactWithoutMirror)
 		host.requireSurvivesReboot()
 	}
@@ -137,7 +153,7 @@ func TestAdoptionAtAnotherPathCanBeUndone(t *testing.T) {
 
 func TestCopyAtThePreviousPathDoesNotOpenBesideANewerMirror(t *testing.T) {
 	host, previous := continueAtAnotherPath(t)
-	require.ErrorContains(t, AdoptState(previous), "older than the mirror")
+	require.ErrorContains(t, adoptState(previous, false), "older than the mirror")
 	_, _, err := Open(previous)
 	require.ErrorContains(t, err, host.options.DataDirectory)
 	host.openStore(Intact)
@@ -149,7 +165,7 @@ func TestAdoptedMoveSurvivesAPowerLossOfThePreviousDisk(t *testing.T) {
 	previousPath, path := host.options.DataDirectory, filepath.Join(loopdisk.Mount(t).MountPoint, "data")
 	host.runScript(fmt.Sprintf("mv data %q", path))
 	host.options.DataDirectory = path
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	disk.CutPower()
 	disk.RestorePower()
 	_, err := os.Stat(previousPath)

@@ -1,10 +1,11 @@
 package storage
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"ringlet/internal/platform/storage/statedir"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,13 +17,11 @@ func (h *testHost) moveToOtherMachine() {
 	h.options.Machine.MachineID += "+"
 }
 
-func permitAbandon(func(func(uint8, []byte) error) error) error { return nil }
-
 func TestAdoptStateBeforeFirstStart(t *testing.T) {
 	host := startHost(t)
 	host.moveToOtherMachine()
-	require.NoError(t, AdoptState(host.options))
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 }
 
@@ -34,33 +33,29 @@ func TestAdoptStateAfterArchiving(t *testing.T) {
 	host.saveEntries(1)
 	killStore(host.store)
 
-	require.ErrorContains(t, AdoptState(host.options), "not empty")
-	host.options.CheckAbandon = func(replay func(func(uint8, []byte) error) error) error {
-		return replay(func(_ uint8, payload []byte) error { return errors.New("holds " + string(payload)) })
-	}
-	require.ErrorContains(t, AdoptState(host.options), "holds entry-0")
+	require.ErrorContains(t, host.adoptState(), "not empty")
 	host.openStore(Intact)
 	killStore(host.store)
 
-	host.options.CheckAbandon = permitAbandon
-	require.NoError(t, AdoptState(host.options))
+	host.permitsReplacement = true
+	require.NoError(t, host.adoptState())
 	host.expected = movedEntries
 	host.openStore(IntactWithoutMirror)
 	host.saveEntries(1)
 	killStore(host.store)
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.openStore(Intact)
 }
 
 func TestRepeatedAdoptStateIgnoresOlderArchive(t *testing.T) {
 	host := startHost(t)
-	host.options.CheckAbandon = permitAbandon
+	host.permitsReplacement = true
 	host.moveToOtherMachine()
 	host.openStore(StateArchived)
 	host.saveEntries(1)
 	host.moveToOtherMachine()
-	require.NoError(t, AdoptState(host.options))
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 }
 
@@ -76,7 +71,7 @@ func TestAdoptStateRefusesUnusableState(t *testing.T) {
 		host.saveEntries(1)
 		killStore(host.store)
 		host.runScript(script)
-		require.ErrorContains(t, AdoptState(host.options), message)
+		require.ErrorContains(t, host.adoptState(), message)
 	}
 }
 
@@ -84,10 +79,10 @@ func TestArchivingIsPermanent(t *testing.T) {
 	host := startHost(t)
 	require.NoError(t, host.store.ArchiveState("a peer holds a later record"))
 	require.ErrorIs(t, host.store.Sync(host.appendEntry()), ErrClosed)
-	reason, err := os.ReadFile(filepath.Join(host.options.DataDirectory, "set-aside-000001-stale", reasonFileName))
+	reason, err := os.ReadFile(filepath.Join(host.options.DataDirectory, "set-aside-000001-stale", "reason.txt"))
 	require.NoError(t, err)
 	require.Equal(t, "a peer holds a later record\n", string(reason))
-	require.Error(t, AdoptState(host.options))
+	require.Error(t, host.adoptState())
 	host.openStore(Fresh)
 }
 
@@ -98,7 +93,7 @@ func TestResetRefusesADirectoryThatNoDaemonHasUsed(t *testing.T) {
 	options := host.options
 	options.DataDirectory = t.TempDir()
 	require.ErrorContains(t, Reset(options), "--data-dir")
-	require.FileExists(t, filepath.Join(options.RuntimeDirectory, mirrorDirectoryName, stateFileName))
+	require.FileExists(t, filepath.Join(options.RuntimeDirectory, statedir.MirrorDirectoryName, statedir.StateFileName))
 
 	require.NoError(t, os.RemoveAll(host.options.DataDirectory))
 	require.NoError(t, os.Mkdir(host.options.DataDirectory, 0o700))
@@ -111,7 +106,7 @@ func TestResetKeepsOldFiles(t *testing.T) {
 	killStore(host.store)
 	require.NoError(t, Reset(host.options))
 	require.NoError(t, Reset(host.options))
-	require.FileExists(t, filepath.Join(host.options.DataDirectory, "set-aside-000001-replaced", stateFileName))
+	require.FileExists(t, filepath.Join(host.options.DataDirectory, "set-aside-000001-replaced", statedir.StateFileName))
 	host.openStore(Fresh)
 }
 

@@ -19,10 +19,10 @@ func TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls(t *testing.T) {
 	defer close(resumed)
 	store, _ := openPreservingStore(t, fileSystem)
 	fileSystem.SetInterceptor(func(_ crashfs.Operation, path string) error {
-		if filepath.Dir(path) == store.writer.dataDirectory {
+		if filepath.Dir(path) == store.writer.DataDirectory {
 			return syscall.EIO
 		}
-		if filepath.Dir(path) == store.writer.mirrorDirectory && path != store.writer.mirrorPath && store.getFailure() != nil {
+		if filepath.Dir(path) == store.writer.MirrorDirectory && path != store.writer.MirrorPath && store.getFailure() != nil {
 			<-resumed
 		}
 		return nil
@@ -32,7 +32,7 @@ func TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls(t *testing.T) {
 	if _, payloads := openPreservingStore(t, fileSystem.CloneAfterKill(1)); len(payloads) == 0 {
 		violation = errors.New("the next start lacks the rollback")
 	}
-	knownbug.ExpectFailure(t, "N51", violation)
+	knownbug.ExpectFailure(t, "N51", violation, "the next start lacks the rollback")
 }
 
 func TestCommitRepairsAnOverwriteThatKeepsTheChangeTime(t *testing.T) {
@@ -49,34 +49,5 @@ func TestCommitRepairsAnOverwriteThatKeepsTheChangeTime(t *testing.T) {
 	if recovery.Outcome != IntactWithoutMirror {
 		violation = fmt.Errorf("the outcome is %s: %s", recovery.Outcome, recovery.Reason)
 	}
-	knownbug.ExpectFailure(t, "N15", violation)
-}
-
-// An adoption by an older release does not mark the previous copy.
-func TestUnmarkedCopyAtThePreviousPathDoesNotOpenAfterAReboot(t *testing.T) {
-	host, previous := continueAtAnotherPath(t)
-	host.runScript("rm data/" + adoptionFileName)
-	host.rebootMachine()
-	previous.Machine = host.options.Machine
-	var violation error
-	if store, _, err := Open(previous); err == nil {
-		killStore(store)
-		violation = errors.New("the outdated copy was opened")
-	}
-	knownbug.ExpectFailure(t, "N299", violation)
-}
-
-func TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot(t *testing.T) {
-	host := startHost(t)
-	host.rebootMachine()
-	host.runScript("mv data data2")
-	host.openStore(Fresh)
-	host.saveEntries(1)
-	host.rebootMachine()
-	host.options.DataDirectory += "2"
-	var violation error
-	if err := AdoptState(host.options); err == nil {
-		violation = errors.New("the adoption ignores the newer state at the previous path, which is not empty")
-	}
-	knownbug.ExpectFailure(t, "N298", violation)
+	knownbug.ExpectFailure(t, "N15", violation, "the outcome is set_aside: state file is corrupt")
 }

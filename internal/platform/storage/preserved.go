@@ -97,8 +97,8 @@ func (s *Store) preserveEntries() {
 }
 
 func (s *Store) writePreservedFile(content []byte, sequence uint64) {
-	if err := s.writer.writeFile(s.writer.mirrorDirectory, preservedFileName, content); err != nil {
-		s.writer.logger.Debug("cannot preserve the unsynced releases", "error", err)
+	if err := s.writer.WriteFile(filepath.Join(s.writer.MirrorDirectory, preservedFileName), content); err != nil {
+		s.writer.Logger.Debug("cannot preserve the unsynced releases", "error", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -119,12 +119,12 @@ func (s *Store) waitForPreservedFile() {
 // recoverPreservedEntries appends the entries of the file that the recovered state lacks.
 // It must remove the file before any commit, because their sequences are used again.
 func (s *Store) recoverPreservedEntries() error {
-	path := filepath.Join(s.writer.mirrorDirectory, preservedFileName)
-	content, err := s.writer.readFile(path)
+	path := filepath.Join(s.writer.MirrorDirectory, preservedFileName)
+	content, err := s.writer.FileSystem.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := errors.Join(err, s.writer.removeIfPresent(path)); err != nil {
+	if err := errors.Join(err, s.writer.RemoveIfPresent(path)); err != nil {
 		return err
 	}
 	if len(content) < checksumSize || binary.LittleEndian.Uint64(content) != xxh3.HashSeed(content[checksumSize:], s.writer.mirrorSalt) {

@@ -44,7 +44,7 @@ func TestRollbackOfAFailedSyncSurvivesAKill(t *testing.T) {
 
 		// Without the mirror, another process may have used the sequences.
 		withoutMirror := workload.fileSystem.CloneAfterKill(1)
-		require.NoError(t, withoutMirror.Remove(store.writer.mirrorPath))
+		require.NoError(t, withoutMirror.Remove(store.writer.MirrorPath))
 		_, payloads = openPreservingStore(t, withoutMirror)
 		require.Equal(t, []string{"refused"}, payloads)
 	})

@@ -23,10 +23,10 @@ func TestPauseDoesNotEndTheWaitForAPreservedRollback(t *testing.T) {
 		assert.NoError(t, exec.Command("sh", "-c", "kill -STOP $PPID; sleep 2.1; kill -CONT $PPID; sleep 0.1").Run())
 	})
 	fileSystem.SetInterceptor(func(_ crashfs.Operation, path string) error {
-		if filepath.Dir(path) == store.writer.dataDirectory {
+		if filepath.Dir(path) == store.writer.DataDirectory {
 			return syscall.EIO
 		}
-		if filepath.Dir(path) == store.writer.mirrorDirectory && path != store.writer.mirrorPath && store.getFailure() != nil {
+		if filepath.Dir(path) == store.writer.MirrorDirectory && path != store.writer.MirrorPath && store.getFailure() != nil {
 			pauseProcess()
 		}
 		return nil

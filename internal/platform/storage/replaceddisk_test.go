@@ -18,8 +18,6 @@ import (
 func replaceDisk(t *testing.T, isStopped bool) (host *testHost, previous, current removableDisk) {
 	host, previous = rebootWithoutDisk(t, "")
 	current = createRemovableDisk(t, previous.mountPoint)
-	// The record's first sequence is then the state's last, as after an upgrade.
-	require.NoError(t, os.Remove(formatMountRecordPath(previous.mountPoint)))
 	previous.mountDisk()
 	host.openStore(IntactWithoutMirror)
 	previous.unmountDisk()
@@ -43,7 +41,7 @@ func TestBootWithTheReplacedDiskWaitsForTheNewOne(t *testing.T) {
 			host.rebootMachine()
 			current.unmountDisk()
 			previous.mountDisk()
-			require.Error(t, AdoptState(host.options))
+			require.Error(t, host.adoptState())
 			require.ErrorIs(t, Reset(host.options), ErrUnmounted)
 			host.requireOpenNeedsDisk(current)
 		})
@@ -64,13 +62,15 @@ func TestEitherDiskOfAnIdleReplacementBoots(t *testing.T) {
 
 func TestDiskThatAnOlderReleaseHasReplacedBoots(t *testing.T) {
 	host, previous, current := replaceDisk(t, true)
-	recordPath := formatMountRecordPath(current.mountPoint)
-	record, err := os.ReadFile(recordPath)
-	require.NoError(t, err)
-	current.unmountDisk()
-	previous.mountDisk()
-	host.saveEntries(1)
-	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+	killStore(host.store)
+	host.runAsOlderRelease(func() {
+		host.openStore(Intact)
+		current.unmountDisk()
+		previous.mountDisk()
+		host.saveEntries(1)
+		host.rebootMachine()
+	})
+	host.openStore(IntactWithoutMirror)
 	host.requireSurvivesReboot()
 }
 
@@ -101,7 +101,7 @@ func TestReplacementCanBeUndoneUntilTheNewDiskHasAnEntry(t *testing.T) {
 	host.rebootMachine()
 	current.unmountDisk()
 	previous.mountDisk()
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 
 	host.saveEntries(1)
@@ -141,7 +141,7 @@ func TestAdoptionRefusesACoveringTmpfs(t *testing.T) {
 	killStore(host.store)
 	require.NoError(t, unix.Mount("tmpfs", disk.mountPoint, "tmpfs", 0, ""))
 	defer disk.unmountDisk()
-	require.ErrorIs(t, AdoptState(host.options), ErrUnmounted)
+	require.ErrorIs(t, host.adoptState(), ErrUnmounted)
 }
 
 func TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse(t *testing.T) {
@@ -166,12 +166,11 @@ func TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse(t *testing.
 
 func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
 	host, previous, current := replaceDisk(t, true)
-	recordPath := formatMountRecordPath(current.mountPoint)
-	record, err := os.ReadFile(recordPath)
-	require.NoError(t, err)
-	host.saveEntries(1)
-	// An older release does not update the record.
-	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+	killStore(host.store)
+	host.runAsOlderRelease(func() {
+		host.openStore(Intact)
+		host.saveEntries(1)
+	})
 	host.rebootMachine()
 	current.unmountDisk()
 	previous.mountDisk()
@@ -180,7 +179,7 @@ func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *test
 		killStore(store)
 		violation = errors.New("the replaced disk was opened")
 	}
-	knownbug.ExpectFailure(t, "N316", violation)
+	knownbug.ExpectFailure(t, "N316", violation, "the replaced disk was opened")
 }
 
 func TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption(t *testing.T) {
@@ -191,20 +190,17 @@ func TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption(t *testing.T) {
 		host.runScript(fmt.Sprintf("cp -a data/. %q", current.source))
 		previous.unmountDisk()
 		current.mountDisk()
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		if isUndone {
 			current.unmountDisk()
 			previous.mountDisk()
-			require.NoError(t, AdoptState(host.options))
+			require.NoError(t, host.adoptState())
 			previous, current = current, previous
 		}
-		recordPath := formatMountRecordPath(current.mountPoint)
-		record, err := os.ReadFile(recordPath)
-		require.NoError(t, err)
-		host.openStore(IntactWithoutMirror)
-		host.saveEntries(1)
-		// An older release does not update the record.
-		require.NoError(t, os.WriteFile(recordPath, record, 0o600))
+		host.runAsOlderRelease(func() {
+			host.openStore(IntactWithoutMirror)
+			host.saveEntries(1)
+		})
 		host.rebootMachine()
 		current.unmountDisk()
 		previous.mountDisk()

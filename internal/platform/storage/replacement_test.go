@@ -1,13 +1,13 @@
 package storage
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
 	"ringlet/internal/testing/crashfs"
@@ -33,7 +33,7 @@ func TestKillDuringTheFirstStartOnAnotherDiskLeavesTheStateAdoptable(t *testing.
 	killed := *host
 	fileSystem.SetInterceptor(func(crashfs.Operation, string) error {
 		killed.options.FileSystem = fileSystem.CloneAfterKill(1)
-		require.NoError(t, AdoptState(killed.options))
+		require.NoError(t, killed.adoptState())
 		killed.openStore(IntactWithoutMirror)
 		return nil
 	})
@@ -88,8 +88,9 @@ func TestReplacedStateFileIsNeverAcceptedAgain(t *testing.T) {
 			restoreScript := replace(host)
 			host.saveEntries(1)
 			host.rebootMachine()
-			host.runScript(restoreScript)
-			require.Equal(t, CauseStale, host.openStore(StateArchived).Cause)
+			// The mark in the file must suffice, without the location record.
+			host.runScript(restoreScript + "; rm -r etc")
+			require.Equal(t, provenance.CauseStale, host.openStore(StateArchived).Cause)
 		})
 	}
 }
@@ -118,22 +119,22 @@ func TestAdoptStateNeedsTheNameOfAnArchiveThatMayBeUnrelated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			host := startHost(t)
 			archivedEntries := host.expected
-			host.options.CheckAbandon = permitAbandon
+			host.permitsReplacement = true
 			host.moveToOtherMachine()
 			host.openStore(StateArchived)
 			host.saveEntries(1)
 			age(host)
 			killStore(host.store)
-			require.ErrorIs(t, AdoptState(host.options), ErrAmbiguousAdoption)
+			require.ErrorIs(t, host.adoptState(), ErrAmbiguousAdoption)
 			host.rebootMachine()
 			host.openStore(IntactWithoutMirror)
 			killStore(host.store)
 
 			host.options.ArchiveName = "set-aside-000009-moved"
-			require.ErrorContains(t, AdoptState(host.options), "no set-aside directory")
-			host.options.ArchiveName, host.expected = fmt.Sprintf(archiveNameFormat, 1, CauseMoved), archivedEntries
-			require.NoError(t, AdoptState(host.options))
-			require.NoError(t, AdoptState(host.options))
+			require.ErrorContains(t, host.adoptState(), "no set-aside directory")
+			host.options.ArchiveName, host.expected = "set-aside-000001-moved", archivedEntries
+			require.NoError(t, host.adoptState())
+			require.NoError(t, host.adoptState())
 			host.openStore(IntactWithoutMirror)
 		})
 	}
@@ -145,9 +146,9 @@ func TestAdoptStateAtAnotherPathRefusesACopyOlderThanTheMirror(t *testing.T) {
 	host.saveEntries(1)
 	killStore(host.store)
 	host.options.DataDirectory += "2"
-	require.ErrorContains(t, AdoptState(host.options), "older than the mirror")
+	require.ErrorContains(t, host.adoptState(), "older than the mirror")
 	host.runScript("rm -r data2; mv data data2")
-	require.NoError(t, AdoptState(host.options))
+	require.NoError(t, host.adoptState())
 	host.openStore(IntactWithoutMirror)
 }
 
@@ -160,16 +161,16 @@ func TestAdoptStateAfterASecondMove(t *testing.T) {
 			require.NoError(t, os.Rename(host.options.DataDirectory, filepath.Join(parent, name)))
 			host.options.DataDirectory = filepath.Join(parent, name)
 		}
-		host.options.CheckAbandon = permitAbandon
+		host.permitsReplacement = true
 		moveDirectory("data2")
 		host.openStore(StateArchived)
 		host.saveEntries(1)
 		moveDirectory(destination)
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		if needsName {
 			host.options.ArchiveName = "set-aside-000001-moved"
 		}
-		require.NoError(t, AdoptState(host.options))
+		require.NoError(t, host.adoptState())
 		host.expected = expected
 		host.openStore(IntactWithoutMirror)
 	}

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 
+	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
 
 // resumeState continues state, which data holds with at most one further frame. It prefers
 // a new file unless the marker proves that the last frame was synced: that frame
 // may exist only in the page cache, after a failed fsync.
-func (w *writer) resumeState(data inspection, state stateFrames) error {
-	if !data.contents.HasTornTail && data.marker.sequence == data.contents.State.Sequence {
+func (w *writer) resumeState(data statedir.Inspection, state stateFrames) error {
+	if !data.Contents.HasTornTail && data.Marker.Sequence == data.Sequence && data.Sequence == state.tail.Sequence {
 		return w.reopenState(data)
 	}
 	err := w.rewriteState(state)
@@ -21,24 +23,24 @@ func (w *writer) resumeState(data inspection, state stateFrames) error {
 		if inPlaceError == nil {
 			return nil
 		}
-		w.logger.Warn("cannot reuse the state file", "error", inPlaceError)
+		w.Logger.Warn("cannot reuse the state file", "error", inPlaceError)
 	}
 	return err
 }
 
 // inspectSyncedState inspects what the device holds of a usable state, and not the page cache.
-func (w *writer) inspectSyncedState() (inspection, error) {
-	file, err := w.fileSystem.OpenFile(w.statePath)
+func (w *writer) inspectSyncedState() (statedir.Inspection, error) {
+	file, err := w.FileSystem.OpenFile(w.StatePath)
 	if err != nil {
-		return inspection{}, err
+		return statedir.Inspection{}, err
 	}
-	defer closeHandle(file)
-	if err := errors.Join(file.SyncData(), file.DropCache(), w.fileSystem.SyncDirectory(w.dataDirectory)); err != nil {
-		return inspection{}, err
+	defer filesystem.Close(file)
+	if err := errors.Join(file.SyncData(), file.DropCache(), w.FileSystem.SyncDirectory(w.DataDirectory)); err != nil {
+		return statedir.Inspection{}, err
 	}
-	data, err := w.inspectState(w.dataDirectory)
-	if err == nil && data.cause != "" {
-		err = errors.New(data.reason)
+	data, err := w.InspectState(w.DataDirectory)
+	if err == nil && !data.IsUsable() {
+		err = errors.New(data.Reason)
 	}
 	return data, err
 }
@@ -49,12 +51,12 @@ func (w *writer) resumeInPlace(sequence uint64) error {
 	if err != nil {
 		return err
 	}
-	end := data.contents.End
-	if data.contents.State.Sequence != sequence {
-		if end == data.contents.SnapshotEnd || data.contents.PreviousSequence != sequence {
+	end := data.Contents.End
+	if data.Contents.State.Sequence != sequence {
+		if end == data.Contents.SnapshotEnd || data.Contents.PreviousSequence != sequence {
 			return fmt.Errorf("no frame ends at sequence %d", sequence)
 		}
-		end = data.contents.LastFrameOffset
+		end = data.Contents.LastFrameOffset
 	}
 	if err := w.eraseFrame(end); err != nil {
 		return err
@@ -69,12 +71,12 @@ func (w *writer) resumeInPlace(sequence uint64) error {
 // byte, its entries, its header's last byte and its header, in that order, so
 // that an interruption leaves what an interrupted write of the frame can leave.
 func (w *writer) eraseFrame(offset int) error {
-	file, err := w.fileSystem.OpenFile(w.statePath)
+	file, err := w.FileSystem.OpenFile(w.StatePath)
 	if err != nil {
 		return err
 	}
-	defer closeHandle(file)
-	data, err := readContents(file)
+	defer filesystem.Close(file)
+	data, err := statedir.ReadContents(file)
 	if err != nil {
 		return err
 	}
@@ -92,18 +94,18 @@ func (w *writer) eraseFrame(offset int) error {
 }
 
 // reopenState continues the existing state file, all of whose frames are synced.
-func (w *writer) reopenState(data inspection) error {
-	contents := &data.contents
-	fileID, err := w.fileSystem.ReadFileID(w.statePath)
+func (w *writer) reopenState(data statedir.Inspection) error {
+	contents := data.Contents
+	fileID, err := w.FileSystem.ReadFileID(w.StatePath)
 	if err != nil {
 		return err
 	}
-	file, err := w.fileSystem.OpenFile(w.statePath)
+	file, err := w.FileSystem.OpenFile(w.StatePath)
 	if err != nil {
 		return err
 	}
 	size, sizeError := file.Size()
-	w.marker = data.marker
+	w.marker = data.Marker
 	w.log = &logFile{snapshotEnd: contents.SnapshotEnd, size: int(size), paddingSize: w.paddingSize, frameFile: &frameFile{
 		file: file, fileID: fileID, header: contents.Header, end: contents.End,
 		lastFrameOffset: contents.LastFrameOffset, lastFrameHeader: contents.LastFrameHeader,
@@ -111,7 +113,10 @@ func (w *writer) reopenState(data inspection) error {
 	w.log.detectChanges()
 	w.log.checksum, _, err = w.log.computeChecksum()
 	// The previous process may have died before it synced padding or a rename.
-	if err := errors.Join(sizeError, err, file.SyncData(), w.fileSystem.SyncDirectory(w.dataDirectory), w.recordDiskSerial()); err != nil {
+	if err := errors.Join(sizeError, err, file.SyncData(), w.FileSystem.SyncDirectory(w.DataDirectory), w.RecordDiskSerial()); err != nil {
+		return err
+	}
+	if err := w.RecordCopy(w.marker, data.Sequence, w.isAdopting); err != nil {
 		return err
 	}
 	if err := w.rewriteMirror(splitState(contents)); err != nil {

@@ -1,15 +1,14 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
+	"slices"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
 )
-
-var errDisplaced = errors.New("another state has appeared in the data directory, as after a late mount")
 
 // stateFrames is a whole state. Its log stays apart from its snapshot, so that
 // rewriting the state does not postpone the next compaction.
@@ -19,42 +18,29 @@ type stateFrames struct {
 	snapshot, tail logformat.Frame
 }
 
-func splitState(contents *logformat.Contents) stateFrames {
+func splitState(contents logformat.Contents) stateFrames {
 	snapshot, tail := contents.SplitState()
 	return stateFrames{contents.Header.StateID, snapshot, tail}
 }
 
-func (s stateFrames) visitEntries(visit func(kind uint8, payload []byte) error) error {
-	if err := logformat.VisitEntries(s.snapshot.Entries, visit); err != nil {
-		return err
+// continueAt returns the state with its last sequence raised to sequence.
+func (s stateFrames) continueAt(sequence uint64) stateFrames {
+	if sequence <= s.tail.Sequence {
+		return s
 	}
-	return logformat.VisitEntries(s.tail.Entries, visit)
+	// A tail without entries is not written, so the snapshot frame has to carry the sequence.
+	return stateFrames{s.id, logformat.Frame{Sequence: sequence, Entries: s.joinEntries()}, logformat.Frame{Sequence: sequence}}
 }
 
-// isOtherState reports whether data, which is at current, may hold acknowledged entries that state lacks.
-func (d *directories) isOtherState(data inspection, current location, state stateFrames) bool {
-	if data.contents.Header.StateID != state.id {
-		return data.contents.Header != logformat.Header{}
-	}
-	if data.cause != "" || !d.location.isOtherDirectory(current) {
-		return false
-	}
-	// A state that is usable in another directory has been continued there, unless that is an older block-level copy.
-	found := splitState(&data.contents)
-	isEqual := bytes.Equal(found.snapshot.Entries, state.snapshot.Entries) && bytes.Equal(found.tail.Entries, state.tail.Entries)
-	return !isEqual && (current.FileID.Birth != d.location.FileID.Birth || data.marker.sequence > state.tail.Sequence)
-}
+func (s stateFrames) joinEntries() []byte { return slices.Concat(s.snapshot.Entries, s.tail.Entries) }
 
 // restoreState writes the state of an open store to the directory that is now at the configured path.
 func (w *writer) restoreState(state stateFrames) error {
-	select {
-	case <-w.displaced:
-		return errDisplaced
-	default:
-	}
-	if err := w.relockDataDirectory(); err != nil {
-		if errors.Is(err, ErrUnmounted) {
-			w.releaseUnmountedDisk()
+	if err := w.RelockDataDirectory(); err != nil {
+		// The next mount of a failed disk would reuse its filesystem while a file of it is open.
+		// A file that still works stays open for closeSuperseded.
+		if errors.Is(err, ErrUnmounted) && w.log != nil && w.log.file.SyncData() != nil {
+			filesystem.Close(w.log.file)
 		}
 		return err
 	}
@@ -64,64 +50,24 @@ func (w *writer) restoreState(state stateFrames) error {
 	return w.rewriteState(state)
 }
 
-// archiveOtherState keeps state from overwriting another one. If that one is usable
-// and state is not needed, it displaces the store instead.
+// archiveOtherState keeps state from overwriting another one.
 func (w *writer) archiveOtherState(state stateFrames) error {
 	// The store's own file may be unreadable.
-	if fileID, err := w.fileSystem.ReadFileID(w.statePath); err == nil && w.log != nil && fileID == w.log.fileID {
+	if fileID, err := w.FileSystem.ReadFileID(w.StatePath); err == nil && w.log != nil && fileID == w.log.fileID {
 		return nil
 	}
-	current, locationError := w.readLocation()
-	data, err := w.inspectState(w.dataDirectory)
-	if err = errors.Join(locationError, err); err != nil || !w.isOtherState(data, current, state) {
+	found, err := w.ObserveRunning(logformat.Contents{
+		Header: logformat.Header{StateID: state.id},
+		State:  logformat.Frame{Sequence: state.tail.Sequence, Entries: state.joinEntries()},
+	})
+	if err != nil {
 		return err
 	}
-	if data.cause != "" {
-		_, err = w.archiveState(data.getArchiveCause(), data.reason)
-		return err
+	decision := provenance.Decide(found.Observations)
+	if decision.ArchiveData != "" {
+		_, err = w.ArchiveState(decision.ArchiveData, decision.Reason)
 	}
-	if reason := w.findReasonToKeep(state, data); reason != "" {
-		_, err = w.archiveState(CauseMoved, reason)
-		return err
-	}
-	close(w.displaced)
-	return errDisplaced
-}
-
-// getArchiveCause keeps a state that the running one replaces adoptable, if it was only moved.
-func (result *inspection) getArchiveCause() Cause {
-	if result.cause == CauseMoved {
-		return CauseMoved
-	}
-	return causeReplaced
-}
-
-// getAcknowledgedSequence returns a lower bound. A power loss can leave the marker behind, but only the last frame can be unacknowledged.
-func (result *inspection) getAcknowledgedSequence() uint64 {
-	return max(result.marker.sequence, result.contents.PreviousSequence)
-}
-
-// findReasonToKeep decides between the running state and a usable one in another directory. It
-// returns "" only if found has entries that running lacks, and nothing needs those that found lacks.
-func (d *directories) findReasonToKeep(running stateFrames, found inspection) string {
-	isCopy := found.contents.Header.StateID == running.id
-	if isCopy && found.getAcknowledgedSequence() <= d.location.FirstSequence {
-		return "an older copy of the running state appeared in the data directory"
-	}
-	if err := d.checkDisplacement(running.visitEntries, splitState(&found.contents).visitEntries, isCopy); err != nil {
-		return "another state appeared in the data directory, as after a late mount, but the running one is needed: " + err.Error()
-	}
-	return ""
-}
-
-// releaseUnmountedDisk lets the kernel discard a failed filesystem, which the next mount of its
-// disk would otherwise reuse. A file that still works stays open for closeSuperseded.
-func (w *writer) releaseUnmountedDisk() {
-	closeHandle(w.dataLock)
-	w.dataLock = nil
-	if w.log != nil && w.log.file.SyncData() != nil {
-		closeHandle(w.log.file)
-	}
+	return errors.Join(err, decision.Err)
 }
 
 // rewriteState replaces the state file and the mirror with verified new files that hold
@@ -130,15 +76,15 @@ func (w *writer) rewriteState(state stateFrames) error {
 	w.installMutex.Lock()
 	defer w.installMutex.Unlock()
 	w.successor = nil
-	markers, err := w.listMarkers(w.dataDirectory)
+	markers, err := w.ListMarkers(w.DataDirectory)
 	if err != nil {
 		return err
 	}
-	current, err := w.ensureMarker(markers, state.id)
+	current, err := w.EnsureMarker(markers, state.id)
 	if err != nil {
 		return err
 	}
-	binding, err := w.readBinding(current)
+	binding, err := w.ReadBinding(current)
 	if err != nil {
 		return err
 	}
@@ -146,7 +92,10 @@ func (w *writer) rewriteState(state stateFrames) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(log.verifyContents(), w.syncMarker(current)); err == nil {
+	if err = errors.Join(log.verifyContents(), w.SyncMarker(current)); err == nil {
+		err = w.RecordCopy(current, state.tail.Sequence, w.isAdopting)
+	}
+	if err == nil {
 		err = w.replaceStateFile(log)
 	}
 	if err != nil {
@@ -162,31 +111,31 @@ func (w *writer) rewriteState(state stateFrames) error {
 	if err := w.rewriteMirror(state); err != nil {
 		return err
 	}
-	if err := w.removeOtherMarkers(markers, current); err != nil {
+	if err := w.RemoveOtherMarkers(markers, current); err != nil {
 		return err
 	}
 	return w.advanceMarkerDurably(state.tail.Sequence)
 }
 
 func (w *writer) advanceMarkerDurably(sequence uint64) error {
-	if w.marker.sequence == sequence {
+	if w.marker.Sequence == sequence {
 		return nil
 	}
-	if err := w.advanceMarker(&w.marker, sequence); err != nil {
+	if err := w.AdvanceMarker(&w.marker, sequence); err != nil {
 		return err
 	}
-	return w.fileSystem.SyncDirectory(w.dataDirectory)
+	return w.FileSystem.SyncDirectory(w.DataDirectory)
 }
 
 // replaceStateFile installs log in the locked data directory, with the serial of its disk.
 func (w *writer) replaceStateFile(log *logFile) error {
 	// After this check, a mount makes the rename fail, because it hides the temporary file.
-	if directoryID, err := w.fileSystem.ReadFileID(w.dataDirectory); err != nil || directoryID != w.lockedDirectoryID {
-		return errors.Join(errDataDirectoryChanged, err)
+	if err := w.CheckLocked(); err != nil {
+		return err
 	}
-	previous, err := w.fileSystem.OpenFile(w.statePath)
+	previous, err := w.FileSystem.OpenFile(w.StatePath)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err := w.recordDiskSerial(); err != nil {
+		if err := w.RecordDiskSerial(); err != nil {
 			return err
 		}
 		return w.installLog(log)
@@ -194,18 +143,19 @@ func (w *writer) replaceStateFile(log *logFile) error {
 	// The serial follows the rename here, because it would make a copy from another disk usable.
 	if err == nil {
 		if err = w.installLog(log); err != nil {
-			closeHandle(previous)
+			filesystem.Close(previous)
 			return err
 		}
 		w.closeSuperseded(previous, log.header.StateID)
-		err = w.recordDiskSerial()
+		err = w.RecordDiskSerial()
 	}
 	return err
 }
 
-// supersedePreviousFiles must precede the acknowledgement of entries.
-func (w *writer) supersedePreviousFiles(entries []byte) {
-	if len(w.previousFiles) == 0 && !w.isMountRecordPending {
+// outdateOtherCopies must precede the acknowledgement of entries. If one of them is a local entry,
+// it keeps every copy that the present one has replaced from being opened again.
+func (w *writer) outdateOtherCopies(entries []byte) {
+	if len(w.previousFiles) == 0 && !w.IsRecordPending() {
 		return
 	}
 	areReplicated := w.isReplicatedEntry != nil
@@ -216,7 +166,7 @@ func (w *writer) supersedePreviousFiles(entries []byte) {
 	if len(entries) == 0 || (areReplicated && err == nil) {
 		return
 	}
-	w.completeMountRecord()
+	w.OutdateOtherCopies(w.marker.Sequence)
 	for _, file := range w.previousFiles {
 		w.closeSuperseded(file, w.log.header.StateID)
 	}
@@ -226,8 +176,8 @@ func (w *writer) supersedePreviousFiles(entries []byte) {
 // closeSuperseded closes a file that a durable newer one has replaced. If it holds
 // the state stateID and still has a name, as in a renamed directory, on a replaced disk
 // or through a hard link, it first marks the file so that no Open accepts it.
-func (d *directories) closeSuperseded(file filesystem.File, stateID uint64) {
-	defer closeHandle(file)
+func (w *writer) closeSuperseded(file filesystem.File, stateID uint64) {
+	defer filesystem.Close(file)
 	if status, err := file.ReadStatus(); err == nil && !status.IsLinked {
 		return
 	}
@@ -239,6 +189,6 @@ func (d *directories) closeSuperseded(file filesystem.File, stateID uint64) {
 		err = errors.Join(err, file.SyncData())
 	}
 	if err != nil {
-		d.logger.Warn("cannot mark the replaced state file as outdated; never start the daemon on it", "error", err)
+		w.Logger.Warn("cannot mark the replaced state file as outdated; never start the daemon on it", "error", err)
 	}
 }

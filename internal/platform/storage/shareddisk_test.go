@@ -12,6 +12,7 @@ import (
 func createHostsOnOneDisk(t *testing.T) ([]*testHost, removableDisk) {
 	first, disk := rebootWithoutDisk(t, "first")
 	second := &testHost{t: t, options: createOptions(t)}
+	second.options.LocationDirectory = first.options.LocationDirectory
 	second.options.DataDirectory = filepath.Join(disk.mountPoint, "second")
 	disk.mountDisk()
 	second.openStore(Fresh)
@@ -51,7 +52,7 @@ func TestMoveWithinADiskLeavesNoMountRecordOfTheFormerDirectory(t *testing.T) {
 		former.options.DataDirectory, moved.options.DataDirectory = moved.options.DataDirectory, filepath.Join(disk.mountPoint, "moved")
 		require.NoError(t, os.Rename(former.options.DataDirectory, moved.options.DataDirectory))
 		require.NoError(t, os.Mkdir(former.options.DataDirectory, 0o700))
-		require.NoError(t, AdoptState(moved.options))
+		require.NoError(t, moved.adoptState())
 		moved.rebootMachine()
 		disk.unmountDisk()
 		former.openStore(Fresh)

@@ -89,7 +89,7 @@ func (snapshot *Snapshot) Commit() error {
 		// Syncing the cut leaves only entries of the tail in Store.pending.
 		s.acquireWriter()
 		flushErr := s.flushPending() // Also repairs a data directory that changed while idle.
-		predecessor, resolvedPath := s.writer.log, s.writer.location.ResolvedPath
+		predecessor, resolvedPath := s.writer.log, s.writer.GetUsage().ResolvedPath
 		s.releaseWriter()
 		if flushErr == nil {
 			err = s.compactLog(snapshot, predecessor, resolvedPath)
@@ -145,7 +145,7 @@ func (s *Store) recoverFromFailure(snapshot *Snapshot) error {
 	if err := s.writer.restoreState(stateFrames{id: s.stateID, snapshot: state, tail: logformat.Frame{Sequence: sequence}}); err != nil {
 		return err
 	}
-	s.writer.supersedePreviousFiles(state.Entries)
+	s.writer.outdateOtherCopies(state.Entries)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -98,7 +98,7 @@ func (s *Store) checkStall() error {
 }
 
 func (s *Store) newStallError(cause string, duration time.Duration) error {
-	return fmt.Errorf("storage: cannot save state in %s: %w: %s %s", s.writer.dataDirectory, ErrStalled, cause, duration.Round(time.Millisecond))
+	return fmt.Errorf("storage: cannot save state in %s: %w: %s %s", s.writer.DataDirectory, ErrStalled, cause, duration.Round(time.Millisecond))
 }
 
 // waitForDisk returns nil when done is closed, and ErrStalled at deadline or if the store is stalled.

@@ -1,6 +1,6 @@
-// Package storage keeps a host's durable state: a write-ahead log with group
-// commit, snapshots, a mirror in the runtime directory, and local detection of
-// state that was wiped, corrupted, copied or rolled back.
+// Package storage is the write-ahead log of a host's durable state, with group commit,
+// snapshots, and a mirror in the runtime directory. It does not choose which copy of the
+// state to trust: statedir observes the directories, provenance decides, and open.go carries that out.
 //
 // The state is a sequence of entries, each a kind and an opaque payload. A
 // snapshot is a shorter sequence that replaces all entries before a cut. After a
@@ -17,7 +17,9 @@ import (
 	"syscall"
 	"time"
 
+	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
 
 // MaxPayloadSize is the limit for the payload of one entry.
@@ -27,7 +29,9 @@ var (
 	// ErrClosed is returned after Close or ArchiveState.
 	ErrClosed = errors.New("storage: the store is closed")
 	// ErrLocked reports that another process uses the data or runtime directory.
-	ErrLocked = errors.New("the directory is in use by another ringlet process; stop that process first")
+	ErrLocked = statedir.ErrLocked
+	// ErrUnmounted reports that the path of the data directory does not lead to the disk that is in use.
+	ErrUnmounted = provenance.ErrUnmounted
 	// ErrUnknownVersion reports state in a format that this executable cannot read.
 	ErrUnknownVersion = logformat.ErrUnknownVersion
 )
@@ -158,7 +162,7 @@ func (s *Store) recordFailure(cause error) error {
 
 func (s *Store) recordFailureLocked(cause error) {
 	if s.failure == nil {
-		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.dataDirectory, cause)
+		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.DataDirectory, cause)
 		s.pending = nil
 		sendSignal(s.healthChecks)
 	}
@@ -180,10 +184,8 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// Displaced returns a channel that is closed when the data directory turns out to hold
-// another usable state, and Options.CheckDisplacement does not need the store's own. The
-// store has then failed for good. The next Open uses the other state.
-func (s *Store) Displaced() <-chan struct{} { return s.writer.displaced }
+// Directories returns the store's directories. Only their methods that are safe for concurrent use may be called.
+func (s *Store) Directories() *statedir.Directories { return s.writer.Directories }
 
 // Close makes all appended entries durable and releases the directories. It
 // waits for a running Snapshot.Commit. Further calls return nil.
@@ -195,9 +197,9 @@ func (s *Store) Close() error {
 		if err := s.flushPending(); err != nil {
 			return err
 		}
-		return s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
+		return s.writer.FileSystem.SyncDirectory(s.writer.DataDirectory)
 	})
-	if errors.Is(err, ErrClosed) || errors.Is(err, errDisplaced) {
+	if errors.Is(err, ErrClosed) {
 		return nil
 	}
 	return err
@@ -207,7 +209,7 @@ func (s *Store) Close() error {
 // directory, with reason. The next Open reports Fresh.
 func (s *Store) ArchiveState(reason string) error {
 	return s.shutDown(func() error {
-		_, err := s.writer.abandonState(CauseStale, reason)
+		_, err := s.writer.AbandonState(provenance.CauseStale, reason)
 		return err
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -32,7 +33,7 @@ func TestDefaultOptions(t *testing.T) {
 
 func TestDirectoriesAreLocked(t *testing.T) {
 	host := startHost(t)
-	host.options.lockTimeout = lockRetryInterval
+	host.options.lockTimeout = 5 * time.Millisecond
 	sameData, sameRuntime := host.options, host.options
 	sameData.RuntimeDirectory += "2"
 	sameRuntime.DataDirectory += "2"
@@ -43,7 +44,7 @@ func TestDirectoriesAreLocked(t *testing.T) {
 			_, _, err := Open(options)
 			require.ErrorIs(t, err, ErrLocked)
 			require.ErrorIs(t, Reset(options), ErrLocked)
-			require.ErrorIs(t, AdoptState(options), ErrLocked)
+			require.ErrorIs(t, adoptState(options, false), ErrLocked)
 		}
 	}
 }
@@ -202,7 +203,7 @@ func TestFullRuntimeDirectoryCostsOnlyTheMirror(t *testing.T) {
 
 	// Without a mirror, only the caller's snapshot can replace a deleted file.
 	require.NoError(t, workload.fileSystem.Remove(host.getStatePath()))
-	require.ErrorIs(t, host.store.Sync(host.appendEntry()), errDataDirectoryChanged)
+	require.ErrorIs(t, host.store.Sync(host.appendEntry()), statedir.ErrChanged)
 	workload.fileSystem.SetInterceptor(nil)
 	require.NoError(t, beginSnapshotOf(host.store, host.expected).Commit())
 	killStore(host.store)

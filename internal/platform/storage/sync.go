@@ -134,7 +134,7 @@ func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, err error) {
 func (s *Store) syncMarkerName() {
 	markerSequence := s.durableSequence.Load()
 	s.startTimer(&s.markerSyncTimer)
-	err := s.writer.fileSystem.SyncDirectory(s.writer.dataDirectory)
+	err := s.writer.FileSystem.SyncDirectory(s.writer.DataDirectory)
 	s.markerSyncTimer.endOperation()
 
 	s.mutex.Lock()

@@ -1,31 +1,37 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"sync"
 
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 )
-
-var errDataDirectoryChanged = errors.New("another process deleted or replaced files in the data directory")
 
 // writer keeps the state file, the mirror and the marker consistent with each
 // other. Unless a method says otherwise, its caller holds Store.writerToken.
 type writer struct {
-	*directories
-	marker marker
+	*statedir.Directories
+	paddingSize       int
+	isReplicatedEntry func(kind uint8) bool
+	// isAdopting means that the operator has chosen the state that the writer installs.
+	isAdopting bool
+
+	marker statedir.Marker
 	log    *logFile
 	// mirror is nil after a failed mirror write.
 	mirror *mirrorFile
+	// mirrorSalt stays the same while the mirror continues without a gap.
+	mirrorSalt uint64
+	// mirrorFailures receives a signal after each failed write of a mirror.
+	mirrorFailures chan struct{}
 	// previousFiles are this state's files on other filesystems that lack only replicated entries.
 	previousFiles []filesystem.File
-	// isMountRecordPending is recordedCopy.isPending of the mount record.
-	isMountRecordPending bool
-	// displaced is the result of Store.Displaced.
-	displaced chan struct{}
 
 	// installMutex orders replacements of the state file. It is taken after
 	// Store.writerToken.
@@ -36,6 +42,18 @@ type writer struct {
 	successor *logFile
 }
 
+// newWriter locks the directories of options. It opens no file yet.
+func newWriter(options Options) (*writer, error) {
+	locked, err := lockDirectories(options)
+	if err != nil {
+		return nil, err
+	}
+	return &writer{
+		Directories: locked, paddingSize: cmp.Or(options.paddingSize, defaultPaddingSize),
+		isReplicatedEntry: options.IsReplicatedEntry, mirrorSalt: rand.Uint64(), mirrorFailures: make(chan struct{}, 1),
+	}, nil
+}
+
 // commitFrame does everything that must precede the acknowledgement of frame.
 // For a frame without entries it only checks and repairs the data directory.
 func (w *writer) commitFrame(frame logformat.Frame) error {
@@ -43,7 +61,7 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 	if err := w.ensureIntact(); err != nil {
 		return err
 	}
-	w.supersedePreviousFiles(frame.Entries)
+	w.outdateOtherCopies(frame.Entries)
 	isIntact := true
 	for _, log := range [...]*logFile{w.log, w.successor} {
 		if log == nil {
@@ -65,7 +83,7 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 			}
 		}
 	}
-	err := w.advanceMarker(&w.marker, frame.Sequence)
+	err := w.AdvanceMarker(&w.marker, frame.Sequence)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -86,30 +104,30 @@ func (w *writer) ensureIntact() error {
 // areFilesLinked reports whether the paths of the state file and the marker
 // still lead to the inodes that the writer uses.
 func (w *writer) areFilesLinked() bool {
-	markerID, markerError := w.fileSystem.ReadFileID(w.marker.path)
-	logID, logError := w.fileSystem.ReadFileID(w.statePath)
+	markerID, markerError := w.FileSystem.ReadFileID(w.marker.Path)
+	logID, logError := w.FileSystem.ReadFileID(w.StatePath)
 	isSuccessor := w.successor != nil && logID == w.successor.fileID
-	return markerError == nil && logError == nil && markerID == w.marker.fileID && (logID == w.log.fileID || isSuccessor)
+	return markerError == nil && logError == nil && markerID == w.marker.FileID && (logID == w.log.fileID || isSuccessor)
 }
 
 // repairDataDirectory rewrites the data directory from the open mirror.
 func (w *writer) repairDataDirectory() error {
 	if w.mirror == nil {
-		return errDataDirectoryChanged
+		return statedir.ErrChanged
 	}
-	w.logger.Warn("restoring the data directory from the mirror", "path", w.dataDirectory, "reason", errDataDirectoryChanged)
-	data, err := readContents(w.mirror.file)
+	w.Logger.Warn("restoring the data directory from the mirror", "path", w.DataDirectory, "reason", statedir.ErrChanged)
+	data, err := statedir.ReadContents(w.mirror.file)
 	if err != nil {
 		return err
 	}
-	contents, err := parseMirror(data, w.mirror.seed)
+	contents, err := logformat.ParseMirror(data, w.mirror.seed)
 	if err != nil {
 		return err
 	}
 	// The deletion may still be in progress, and remove the new files too.
 	const attemptCount = 3
 	for range attemptCount {
-		if err = w.restoreState(splitState(&contents)); err == nil {
+		if err = w.restoreState(splitState(contents)); err == nil {
 			break
 		}
 	}
@@ -118,32 +136,18 @@ func (w *writer) repairDataDirectory() error {
 
 // installLog durably gives the synced log its final name.
 func (w *writer) installLog(log *logFile) error {
-	if err := w.fileSystem.Rename(log.temporaryPath, w.statePath); err != nil {
+	if err := w.FileSystem.Rename(log.temporaryPath, w.StatePath); err != nil {
 		return err
 	}
-	return w.fileSystem.SyncDirectory(w.dataDirectory)
+	return w.FileSystem.SyncDirectory(w.DataDirectory)
 }
 
 func (w *writer) rewriteMirror(state stateFrames) error {
-	current, err := w.readLocation()
-	if err != nil {
+	if err := w.BeginUsage(state.tail.Sequence, w.mirrorSalt); err != nil {
 		return err
 	}
-	if err := w.checkMounted(current); err != nil {
-		return err
-	}
-	current.FirstSequence, current.MirrorSalt = state.tail.Sequence, w.mirrorSalt
-	if current.FileID == w.location.FileID && current.MirrorSalt == w.location.MirrorSalt {
-		current.FirstSequence = w.location.FirstSequence
-	}
-	w.location = current
-	if w.isUnmountAccepted {
-		if err := w.removeMountRecords(); err != nil {
-			return err
-		}
-	}
-	w.recordMount(state.id)
-	return w.installMirror(w.createMirror(current.ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot), state.tail)
+	mirror := w.createMirror(w.GetUsage().ResolvedPath, logformat.Header{StateID: state.id}, state.snapshot)
+	return w.installMirror(mirror, state.tail)
 }
 
 // installMirror appends tail to replacement and makes it the mirror. If
@@ -154,10 +158,10 @@ func (w *writer) installMirror(replacement *mirrorFile, tail logformat.Frame) er
 	}
 	err := replacement.appendFrame(tail)
 	if err == nil {
-		err = w.fileSystem.Rename(replacement.temporaryPath, w.mirrorPath)
+		err = w.FileSystem.Rename(replacement.temporaryPath, w.MirrorPath)
 	}
 	if err == nil {
-		err = w.saveLocation()
+		err = w.SaveManifest()
 	}
 	if err != nil {
 		w.logMirrorFailure(err)
@@ -173,7 +177,7 @@ func (w *writer) installMirror(replacement *mirrorFile, tail logformat.Frame) er
 // acknowledged, because a later start could restore the outdated mirror.
 func (w *writer) removeMirror() error {
 	w.closeMirror()
-	if err := w.removeIfPresent(w.mirrorPath); err != nil {
+	if err := w.RemoveIfPresent(w.MirrorPath); err != nil {
 		return fmt.Errorf("invalidate the outdated mirror: %w", err)
 	}
 	return nil
@@ -183,14 +187,14 @@ func (w *writer) removeMirror() error {
 func (w *writer) extendLog() error {
 	// A full disk is not a failure while padding remains.
 	if err := w.log.writePadding(w.log.size + 2*w.paddingSize); err != nil {
-		w.logger.Debug("cannot extend the state file", "error", err)
+		w.Logger.Debug("cannot extend the state file", "error", err)
 	}
 	return w.log.file.SyncData()
 }
 
 func (w *writer) closeMirror() {
 	if w.mirror != nil {
-		closeHandle(w.mirror.file)
+		filesystem.Close(w.mirror.file)
 		w.mirror = nil
 	}
 }
@@ -198,11 +202,11 @@ func (w *writer) closeMirror() {
 // closeFiles closes all files and releases the directory locks.
 func (w *writer) closeFiles() {
 	if w.log != nil {
-		closeHandle(w.log.file)
+		filesystem.Close(w.log.file)
 	}
 	for _, file := range w.previousFiles {
-		closeHandle(file)
+		filesystem.Close(file)
 	}
 	w.closeMirror()
-	w.releaseLocks()
+	w.Unlock()
 }

@@ -5,23 +5,12 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
 
 // replayFunc calls visit for each entry of a log.
 type replayFunc = func(visit func(kind env.EntryKind, payload []byte) error) error
-
-// readSavedEpochs returns the node in a log and its newest epochs. It needs no configuration.
-func readSavedEpochs(replay replayFunc) (hostid.Node, []*epoch.Epoch, error) {
-	self, state, err := readSavedReplica(replay)
-	if state == nil {
-		return self, nil, err
-	}
-	return self, state.Epochs(), nil
-}
 
 // readSavedReplica returns a nil replica after an error, and for a log without a cluster.
 func readSavedReplica(replay replayFunc) (hostid.Node, *replica.Replica, error) {
@@ -69,33 +58,18 @@ func HasSavedIdentityEnded(earlier, later replayFunc) bool {
 	return hasEnded
 }
 
-func listOtherMembers(self hostid.Node, epochs []*epoch.Epoch) paxos.NodeSet {
-	others := paxos.NodeSet{}
-	for _, newest := range epochs {
-		for _, member := range newest.Members {
-			others[member.ID.Node] = true
-		}
-	}
-	delete(others, self)
-	return others
-}
-
 // IsSavedNodeAVoter reports whether the node in a log is a voter in a cluster with other members.
 func IsSavedNodeAVoter(replay replayFunc) (bool, error) {
-	return IsSavedVoterNeeded(replay, func(func(env.EntryKind, []byte) error) error { return nil })
-}
-
-// IsSavedVoterNeeded reports whether a quorum may depend on the node in running, if its host returns
-// to the log earlier. It does not if the voters that earlier knows, which are older than that node, form a
-// majority. So the oldest majority of the voters remains, however many hosts decide at the same time.
-func IsSavedVoterNeeded(running, earlier replayFunc) (bool, error) {
-	self, epochs, err := readSavedEpochs(running)
-	if err != nil || len(listOtherMembers(self, epochs)) == 0 {
+	self, state, err := readSavedReplica(replay)
+	if state == nil {
 		return false, err
 	}
-	_, earlierEpochs, err := readSavedEpochs(earlier)
-	olderNodes := listOtherMembers(self, earlierEpochs)
-	return slices.ContainsFunc(epochs, func(newest *epoch.Epoch) bool {
-		return newest.Voters.Contains(self) && !newest.Voters.IsMajority(olderNodes)
-	}), err
+	isVoter, hasOtherMember := false, false
+	for _, newest := range state.Epochs() {
+		isVoter = isVoter || newest.Voters.Contains(self)
+		for _, member := range newest.Members {
+			hasOtherMember = hasOtherMember || member.ID.Node != self
+		}
+	}
+	return isVoter && hasOtherMember, nil
 }

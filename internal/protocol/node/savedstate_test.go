@@ -40,7 +40,7 @@ func createSavedLog(t *testing.T, self, newest hostid.Node) replayFunc {
 	for node := hostid.Node(1); node <= newest; node++ {
 		id := hostid.ID{Domain: 1, Epoch: 1, Node: node}
 		current.Members = append(current.Members, &epoch.Member{ID: id, State: epoch.Active})
-		if node > newest-3 {
+		if node+3 > newest {
 			current.Voters = append(current.Voters, id)
 		}
 	}
@@ -51,13 +51,13 @@ func createSavedLog(t *testing.T, self, newest hostid.Node) replayFunc {
 	return log.replayEntries
 }
 
-func TestSimultaneousLateMountsKeepAMajorityOfTheVoters(t *testing.T) {
-	// The nodes 4, 5 and 6 replace 1, 2 and 3 in turn.
-	isNeeded := func(self, newest hostid.Node) bool {
-		result, err := IsSavedVoterNeeded(createSavedLog(t, self, newest), createSavedLog(t, self-3, self-1))
+func TestSavedNodeIsAVoterOnlyBesideOtherMembers(t *testing.T) {
+	isVoter := func(self, newest hostid.Node) bool {
+		result, err := IsSavedNodeAVoter(createSavedLog(t, self, newest))
 		require.NoError(t, err)
 		return result
 	}
-	require.False(t, isNeeded(4, 4), "a single late mount returns to the disk's state")
-	require.Equal(t, []bool{true, true, false}, []bool{isNeeded(4, 6), isNeeded(5, 6), isNeeded(6, 6)})
+	require.True(t, isVoter(4, 6))
+	require.False(t, isVoter(3, 6))
+	require.False(t, isVoter(1, 1))
 }

@@ -222,6 +222,23 @@ func (*FileSystem) ResolvePath(path string) (string, error) { return path, nil }
 // FindMountPoint implements filesystem.FileSystem. The model has no mounts.
 func (*FileSystem) FindMountPoint(string) (string, error) { return "/", nil }
 
+// IsTmpfs implements filesystem.FileSystem.
+func (*FileSystem) IsTmpfs(path string) bool { return IsVolatile(path) }
+
+// ReadFile implements filesystem.FileSystem.
+func (s *FileSystem) ReadFile(path string) ([]byte, error) {
+	opened, err := s.OpenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	size, err := opened.Size()
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(opened, 0, size))
+}
+
 // ReadDiskSerial implements filesystem.FileSystem.
 func (*FileSystem) ReadDiskSerial(string) string { return "" }
 

@@ -50,6 +50,8 @@ type FileSystem interface {
 	ReserveInodes(directory string) (release func())
 	// OpenFile opens an existing file for reading and writing.
 	OpenFile(path string) (File, error)
+	// ReadFile returns the contents of a file. It needs no write access.
+	ReadFile(path string) ([]byte, error)
 	// CreateDirectory durably creates path and its missing parents.
 	CreateDirectory(path string) error
 	// ListDirectory returns the names in a directory, sorted.
@@ -62,8 +64,10 @@ type FileSystem interface {
 	// ResolvePath returns the absolute path without symbolic links.
 	ResolvePath(path string) (string, error)
 	// FindMountPoint returns the longest prefix of a resolved path that is a mount
-	// point. path need not exist.
+	// point, other than of a directory that is bound to itself. path need not exist.
 	FindMountPoint(path string) (string, error)
+	// IsTmpfs reports whether path, or its nearest existing parent, is on a tmpfs.
+	IsTmpfs(path string) bool
 	// ReadDiskSerial returns ATTRIBUTE=SERIAL for the disk that holds directory, or
 	// its nearest existing parent. It is empty for a device without a serial, such as
 	// a logical volume, whose disks can be replaced while it stays the same.
@@ -74,4 +78,11 @@ type FileSystem interface {
 	Rename(oldPath, newPath string) error
 	// Remove unlinks a file.
 	Remove(path string) error
+}
+
+// Close closes handle unless it is nil. The error is of no use, because durability never depends on a close.
+func Close(handle io.Closer) {
+	if handle != nil {
+		_ = handle.Close()
+	}
 }

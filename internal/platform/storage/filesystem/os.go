@@ -103,18 +103,26 @@ func (OS) ResolvePath(path string) (string, error) {
 
 // FindMountPoint implements FileSystem.
 func (OS) FindMountPoint(path string) (string, error) {
-	for ; ; path = filepath.Dir(path) {
-		if isMounted, err := mountinfo.Mounted(path); isMounted || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		isMounted, err := mountinfo.Mounted(path)
+		if (isMounted && !isBoundToItself(path)) || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
 			return path, err
 		}
 	}
+	return path, nil
 }
 
-// IsTmpfs reports whether path is known to be on a tmpfs of the operating system.
-func IsTmpfs(path string) bool {
+// IsTmpfs implements FileSystem.
+func (OS) IsTmpfs(path string) bool {
 	var status unix.Statfs_t
-	return unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
+	for unix.Statfs(path, &status) != nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+	}
+	return status.Type == unix.TMPFS_MAGIC
 }
+
+// ReadFile implements FileSystem.
+func (OS) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
 
 // ReadFileID implements FileSystem.
 func (OS) ReadFileID(path string) (FileID, error) {

@@ -36,6 +36,11 @@ func (c *Contents) SplitState() (snapshot, tail Frame) {
 	return Frame{c.SnapshotSequence, c.State.Entries[:size]}, Frame{c.State.Sequence, c.State.Entries[size:]}
 }
 
+// VisitEntries calls visit for each entry of State, until that returns an error.
+func (c *Contents) VisitEntries(visit func(kind uint8, payload []byte) error) error {
+	return VisitEntries(c.State.Entries, visit)
+}
+
 // ParsePrefix decodes the header, the snapshot frame and the valid frames that
 // follow it, and ignores the rest of data. The result does not alias data.
 // With ErrCorrupt it still returns the header, if that is valid.

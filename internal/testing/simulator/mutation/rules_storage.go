@@ -6,6 +6,11 @@ func removeStorageRule(name, file, oldText, newText string) Mutation {
 	return removeTestedRule(name, Test{"internal/platform/storage", "."}, Edit{"platform/storage/" + file, oldText, newText})
 }
 
+// removeProvenanceRule expects a test on real files to fail, and not only one of the decision table.
+func removeProvenanceRule(name, file, oldText, newText string) Mutation {
+	return removeTestedRule(name, Test{"internal/platform/storage", "."}, Edit{"core/provenance/" + file, oldText, newText})
+}
+
 var powerLossTest = Test{"test/cluster", "TestPowerLossKeeps"}
 
 // storageMutations remove the rules of the log and of the daemon's use of it.
@@ -27,22 +32,26 @@ var storageMutations = []Mutation{
 	removeStorageRule("snapshot-drops-tail", "compaction.go", "err = successor.appendFrame(tail)", "err = nil"),
 	removeStorageRule("snapshot-installed-before-sync", "compaction.go", "err := successor.file.SyncData(); err != nil", "err := error(nil); err != nil"),
 	removeStorageRule("recovery-drops-tail", "snapshot.go", "append(snapshot.state.Entries, tail...)", "append(snapshot.state.Entries, tail[:0]...)"),
-	removeStorageRule("write-under-mount-point", "location.go", "len(current.MountPoint) < len(l.MountPoint)", "false"),
-	removeStorageRule("start-records-no-mount", "writer.go", "w.recordMount(state.id)", ""),
-	removeStorageRule("covering-disk-is-not-recorded", "rewrite.go", "w.completeMountRecord()", ""),
-	removeStorageRule("copy-at-previous-path-is-opened", "movedstate.go", "mirror == nil || isOwnMirror ||", "true || isOwnMirror ||"),
-	removeStorageRule("older-releases-mirror-is-ignored", "movedstate.go", "return d.checkUnlocatedMirror(data)", "return nil"),
-	removeStorageRule("adoption-leaves-previous-copy-usable", "open.go", "w.checkAdoptedElsewhere(data, current)", "error(nil)"),
-	removeStorageRule("adoption-takes-covered-copy", "offline.go", "w.checkCopiedFromRecordedDisk(candidate, current)", "nil"),
-	removeStorageRule("adoption-drops-served-state", "offline.go", "w.abandonServedState(current)", "error(nil)"),
-	removeStorageRule("replaced-disk-is-opened", "open.go", "err != nil && !isOwnMirror", "false"),
-	removeStorageRule("bind-mount-counts-as-disk", "mountrecord.go", " && !d.isOnParentFilesystem(mountPoint, current)", ""),
-	removeStorageRule("overwrite-other-state", "rewrite.go", "return data.contents.Header != logformat.Header{}", "return false"),
+	removeProvenanceRule("write-under-mount-point", "decide.go", "current.lacksMount(usage.ResolvedPath, usage.MountPoint)", "false"),
+	removeStorageRule("start-records-no-mount", "rewrite.go", "w.RecordCopy(current, state.tail.Sequence, w.isAdopting)", "nil"),
+	removeStorageRule("upgrade-records-no-location", "resume.go", "w.RecordCopy(w.marker, data.Sequence, w.isAdopting)", "error(nil)"),
+	removeStorageRule("covering-disk-is-not-recorded", "rewrite.go", "w.OutdateOtherCopies(w.marker.Sequence)", ""),
+	removeProvenanceRule("copy-at-previous-path-is-opened", "decide.go", "!o.Mirror.isAheadOf(o.Data)", "true"),
+	removeStorageRule("older-releases-mirror-is-ignored", "statedir/observe.go", "provenance.UnknownOrigin", "provenance.NoMirror"),
+	removeProvenanceRule("adoption-leaves-previous-copy-usable", "record.go", "case needsAdoption && data.IsUsable():", "case false:"),
+	removeProvenanceRule("adoption-takes-covered-copy", "operator.go", "record.MarkerBirth != 0", "false"),
+	removeStorageRule("adoption-drops-served-state", "adoption.go", "mirror.IsValid() &&", "false &&"),
+	removeStorageRule("adoption-drops-recorded-state", "adoption.go", "recorded.Sequence > 0", "false"),
+	removeProvenanceRule("replaced-disk-is-opened", "record.go", "case isOutdated && (", "case false && ("),
+	removeProvenanceRule("covered-identity-is-opened", "record.go", "case !isSameState &&", "case false &&"),
+	removeProvenanceRule("missing-disk-takes-new-identity", "record.go", "case o.isRecordedDiskMissing() &&", "case false &&"),
+	removeStorageRule("bind-mount-counts-as-disk", "filesystem/os.go", " && !isBoundToItself(path)", ""),
+	removeProvenanceRule("overwrite-other-state", "decide.go", "return o.Data.StateID != 0", "return false"),
 	removeStorageRule("replaced-file-stays-usable", "rewrite.go", "header.Binding = logformat.SupersededBinding", ""),
-	removeStorageRule("older-copy-displaces-state", "rewrite.go", "if isCopy && found.", "if false && found."),
-	removeStorageRule("restart-forgets-first-sequence", "writer.go", "current.FirstSequence = w.location.FirstSequence", ""),
-	removeStorageRule("displaced-copy-stays-ahead", "open.go", "state.Sequence < minSequence", "false"),
-	removeStorageRule("covered-file-stays-usable", "writer.go", "w.supersedePreviousFiles(frame.Entries)", ""),
+	removeProvenanceRule("older-copy-displaces-state", "decide.go", "o.Data.AcknowledgedSequence <= o.Usage.FirstSequence", "false"),
+	removeStorageRule("restart-forgets-first-sequence", "statedir/manifest.go", "sequence = value.Usage.FirstSequence", ""),
+	removeProvenanceRule("displaced-copy-stays-ahead", "record.go", " + sequenceGap", ""),
+	removeStorageRule("covered-file-stays-usable", "writer.go", "w.outdateOtherCopies(frame.Entries)", ""),
 	removeStorageRule("ignore-overwritten-file", "writer.go", " && w.log.isUnchanged()", ""),
 	removeTestedRule("snapshot-omits-quarantines", Test{"internal/protocol/node", "TestSnapshotHas"},
 		Edit{"protocol/node/persistence.go", "n.Ownership.EmitSnapshot(emit)", ""}),

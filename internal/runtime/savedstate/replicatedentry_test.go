@@ -1,9 +1,8 @@
-package daemon
+package savedstate
 
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,7 +31,10 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 		env.MembershipEntries:       storage.StateArchived,
 		env.OwnershipEntries:        storage.StateArchived,
 	} {
-		options := storage.Options{DataDirectory: filepath.Join(t.TempDir(), "data"), RuntimeDirectory: t.TempDir(), IsReplicatedEntry: isReplicatedEntry}
+		options := storage.Options{
+			DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir(), LocationDirectory: t.TempDir(),
+			IsReplicatedEntry: isReplicatedEntry,
+		}
 		store, _, err := storage.Open(options)
 		require.NoError(t, err)
 		require.NoError(t, store.Sync(store.Append(env.AllocatorEntries, nil)))
@@ -41,11 +43,11 @@ func TestCoveredStateSurvivesOnlyEntriesThatPeersSupplyAgain(t *testing.T) {
 		err = errors.Join(store.Sync(store.Append(env.ReplicaEntries, nil)), store.Sync(store.Append(kind, nil)), store.Close())
 		require.NoError(t, errors.Join(err, unix.Unmount(options.DataDirectory, unix.MNT_DETACH)))
 
-		options.RuntimeDirectory = t.TempDir()
+		require.NoError(t, os.RemoveAll(options.RuntimeDirectory))
 		if expected == storage.StateArchived {
 			_, _, err := storage.Open(options)
 			require.ErrorIs(t, err, storage.ErrUnmounted)
-			require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "../.ringlet-mount-data")))
+			require.NoError(t, os.RemoveAll(options.LocationDirectory))
 		}
 		store, recovery, err := storage.Open(options)
 		require.NoError(t, err)

@@ -1,4 +1,4 @@
-package daemon
+package savedstate
 
 import (
 	"os"
@@ -15,6 +15,6 @@ func TestResetDiscardsInheritedAllocations(t *testing.T) {
 	options := storage.Options{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir()}
 	path := filepath.Join(options.DataDirectory, inheritanceFileName)
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	require.NoError(t, ResetState(options))
+	require.NoError(t, Reset(options))
 	require.NoFileExists(t, path)
 }

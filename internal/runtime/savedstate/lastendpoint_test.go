@@ -1,8 +1,11 @@
-package daemon
+package savedstate
 
 import (
+	"log/slog"
 	"os"
 	"testing"
+
+	"ringlet/internal/platform/storage"
 
 	"github.com/stretchr/testify/require"
 )
@@ -14,10 +17,11 @@ func TestLastAliveThatAPowerLossHasZeroedNamesNoEndpoint(t *testing.T) {
 		"[2001:db8::1]:7946":     "[2001:db8::1]:7946",
 		"a-001.example.com:7946": "a-001.example.com:7946",
 	} {
-		var config Config
-		config.Storage.DataDirectory, config.Storage.RuntimeDirectory = t.TempDir(), t.TempDir()
-		rebooted := &instance{config: &config}
+		options := storage.Options{DataDirectory: t.TempDir(), RuntimeDirectory: t.TempDir()}
+		rebooted, err := Open(options, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(rebooted.getLastAlivePath(), []byte(content), 0o600))
-		require.Equal(t, expected, rebooted.loadProgress().LastEndpoint)
+		require.Equal(t, expected, rebooted.LoadProgress().LastEndpoint)
+		require.NoError(t, rebooted.Close())
 	}
 }

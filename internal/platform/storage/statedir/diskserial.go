@@ -1,4 +1,4 @@
-package storage
+package statedir
 
 import (
 	"cmp"
@@ -14,12 +14,12 @@ import (
 const diskSerialFileName = "disk-serial"
 
 // readCurrentSerial caches nothing, because the disk can be replaced under a running daemon.
-func (d *directories) readCurrentSerial() string {
-	return cmp.Or(d.machine.DiskSerial, d.fileSystem.ReadDiskSerial(d.dataDirectory))
+func (d *Directories) readCurrentSerial() string {
+	return cmp.Or(d.Machine.DiskSerial, d.FileSystem.ReadDiskSerial(d.DataDirectory))
 }
 
-func (d *directories) readRecordedSerial(directory string) (string, error) {
-	content, err := d.readFile(filepath.Join(directory, diskSerialFileName))
+func (d *Directories) readRecordedSerial(directory string) (string, error) {
+	content, err := d.FileSystem.ReadFile(filepath.Join(directory, diskSerialFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
@@ -28,7 +28,7 @@ func (d *directories) readRecordedSerial(directory string) (string, error) {
 
 // describeDiskChange returns the reason for CauseMoved if the state in directory
 // was written on another disk. Serials count only if both come from one attribute.
-func (d *directories) describeDiskChange(directory string) (string, error) {
+func (d *Directories) describeDiskChange(directory string) (string, error) {
 	serial := d.readCurrentSerial()
 	if serial == "" {
 		return "", nil
@@ -41,14 +41,14 @@ func (d *directories) describeDiskChange(directory string) (string, error) {
 	return fmt.Sprintf("the state was written on the disk with %s, but this disk has %s", recorded, serial), nil
 }
 
-// recordDiskSerial must follow the decision that the state belongs to this disk.
-func (d *directories) recordDiskSerial() error {
+// RecordDiskSerial must follow the decision that the state belongs to this disk.
+func (d *Directories) RecordDiskSerial() error {
 	serial := d.readCurrentSerial()
 	if serial == "" {
 		return nil
 	}
-	if recorded, err := d.readRecordedSerial(d.dataDirectory); err != nil || recorded == serial {
+	if recorded, err := d.readRecordedSerial(d.DataDirectory); err != nil || recorded == serial {
 		return err
 	}
-	return d.writeFile(d.dataDirectory, diskSerialFileName, []byte(serial))
+	return d.WriteFile(filepath.Join(d.DataDirectory, diskSerialFileName), []byte(serial))
 }

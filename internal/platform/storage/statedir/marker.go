@@ -1,4 +1,4 @@
-package storage
+package statedir
 
 import (
 	"fmt"
@@ -12,37 +12,37 @@ import (
 
 const markerNameFormat = "marker-%016x-%020d"
 
-// marker is an empty file in the data directory that detects stale state.
+// Marker is an empty file in the data directory that detects stale state.
 //
 // The state file records the marker's FileID, which no copy preserves. The
 // marker's name holds the last acknowledged sequence, so a restore that
 // overwrites files in place either leaves a marker that is ahead of the log, or
 // deletes it and creates a file with another FileID. The marker is renamed only
 // after the log is durable, so a crash can leave it behind but never ahead.
-type marker struct {
-	stateID  uint64
-	sequence uint64
-	path     string
-	fileID   filesystem.FileID
+type Marker struct {
+	StateID  uint64
+	Sequence uint64
+	Path     string
+	FileID   filesystem.FileID
 }
 
-func (d *directories) formatMarkerPath(stateID, sequence uint64) string {
-	return fmt.Sprintf("%s/"+markerNameFormat, d.dataDirectory, stateID, sequence)
+func (d *Directories) formatMarkerPath(stateID, sequence uint64) string {
+	return fmt.Sprintf("%s/"+markerNameFormat, d.DataDirectory, stateID, sequence)
 }
 
-// listMarkers returns the markers in directory, by state ID and then sequence.
-func (d *directories) listMarkers(directory string) ([]marker, error) {
-	names, err := d.fileSystem.ListDirectory(directory)
+// ListMarkers returns the markers in directory, by state ID and then sequence.
+func (d *Directories) ListMarkers(directory string) ([]Marker, error) {
+	names, err := d.FileSystem.ListDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	var markers []marker
+	var markers []Marker
 	for _, name := range names {
-		found := marker{path: filepath.Join(directory, name)}
-		if _, err := fmt.Sscanf(name, markerNameFormat, &found.stateID, &found.sequence); err != nil {
+		found := Marker{Path: filepath.Join(directory, name)}
+		if _, err := fmt.Sscanf(name, markerNameFormat, &found.StateID, &found.Sequence); err != nil {
 			continue
 		}
-		if found.fileID, err = d.fileSystem.ReadFileID(found.path); err != nil {
+		if found.FileID, err = d.FileSystem.ReadFileID(found.Path); err != nil {
 			return nil, err
 		}
 		markers = append(markers, found)
@@ -51,75 +51,75 @@ func (d *directories) listMarkers(directory string) ([]marker, error) {
 }
 
 // findNewestMarker returns the marker of stateID with the highest sequence.
-func findNewestMarker(markers []marker, stateID uint64) (newest marker, found bool) {
+func findNewestMarker(markers []Marker, stateID uint64) (newest Marker, found bool) {
 	for _, candidate := range markers {
-		if candidate.stateID == stateID {
+		if candidate.StateID == stateID {
 			newest, found = candidate, true
 		}
 	}
 	return newest, found
 }
 
-// advanceMarker renames current to hold sequence, without syncing the rename.
-func (d *directories) advanceMarker(current *marker, sequence uint64) error {
-	path := d.formatMarkerPath(current.stateID, sequence)
-	if err := d.fileSystem.Rename(current.path, path); err != nil {
+// AdvanceMarker renames current to hold sequence, without syncing the rename.
+func (d *Directories) AdvanceMarker(current *Marker, sequence uint64) error {
+	path := d.formatMarkerPath(current.StateID, sequence)
+	if err := d.FileSystem.Rename(current.Path, path); err != nil {
 		return err
 	}
-	current.sequence, current.path = sequence, path
+	current.Sequence, current.Path = sequence, path
 	return nil
 }
 
-// ensureMarker returns the newest marker of stateID, and creates one if there
+// EnsureMarker returns the newest marker of stateID, and creates one if there
 // is none. Reuse keeps the old state file valid until a new one replaces it.
-func (d *directories) ensureMarker(markers []marker, stateID uint64) (marker, error) {
+func (d *Directories) EnsureMarker(markers []Marker, stateID uint64) (Marker, error) {
 	if newest, found := findNewestMarker(markers, stateID); found {
 		return newest, nil
 	}
-	created := marker{stateID: stateID, path: d.formatMarkerPath(stateID, 0)}
-	file, err := d.fileSystem.CreateFile(created.path)
+	created := Marker{StateID: stateID, Path: d.formatMarkerPath(stateID, 0)}
+	file, err := d.FileSystem.CreateFile(created.Path)
 	if err != nil {
-		return marker{}, err
+		return Marker{}, err
 	}
-	closeHandle(file)
-	created.fileID, err = d.fileSystem.ReadFileID(created.path)
+	filesystem.Close(file)
+	created.FileID, err = d.FileSystem.ReadFileID(created.Path)
 	return created, err
 }
 
-// syncMarker makes the inode and the name of current durable. It must precede
+// SyncMarker makes the inode and the name of current durable. It must precede
 // the installation of a state file that refers to current.
-func (d *directories) syncMarker(current marker) error {
-	file, err := d.fileSystem.OpenFile(current.path)
+func (d *Directories) SyncMarker(current Marker) error {
+	file, err := d.FileSystem.OpenFile(current.Path)
 	if err != nil {
 		return err
 	}
-	defer closeHandle(file)
+	defer filesystem.Close(file)
 	if err := file.SyncData(); err != nil {
 		return err
 	}
-	return d.fileSystem.SyncDirectory(d.dataDirectory)
+	return d.FileSystem.SyncDirectory(d.DataDirectory)
 }
 
-// removeOtherMarkers deletes those of markers that are not current, which a restored copy added.
-func (d *directories) removeOtherMarkers(markers []marker, current marker) (err error) {
+// RemoveOtherMarkers deletes those of markers that are not current, which a restored copy added.
+func (d *Directories) RemoveOtherMarkers(markers []Marker, current Marker) (err error) {
 	for _, other := range markers {
-		if err == nil && other.path != current.path {
-			err = d.removeIfPresent(other.path)
+		if err == nil && other.Path != current.Path {
+			err = d.RemoveIfPresent(other.Path)
 		}
 	}
 	return err
 }
 
-// readBinding returns the binding of a state file written here with current.
-func (d *directories) readBinding(current marker) (logformat.Binding, error) {
+// ReadBinding returns the binding of a state file written here with current.
+func (d *Directories) ReadBinding(current Marker) (logformat.Binding, error) {
 	directory, err := d.readLocation()
 	return logformat.Binding{
-		HardwareUUIDHash: hashIdentifier(d.machine.HardwareUUID),
-		MachineIDHash:    hashIdentifier(d.machine.MachineID),
+		HardwareUUIDHash: hashIdentifier(d.Machine.HardwareUUID),
+		MachineIDHash:    hashIdentifier(d.Machine.MachineID),
 		PathHash:         hashIdentifier(directory.ResolvedPath),
-		DirectoryBirth:   directory.FileID.Birth,
-		MarkerInode:      current.fileID.Inode,
-		MarkerBirth:      current.fileID.Birth,
+		DirectoryBirth:   directory.Birth,
+		MarkerInode:      current.FileID.Inode,
+		MarkerBirth:      current.FileID.Birth,
 	}, err
 }
 

@@ -1,4 +1,4 @@
-package daemon
+package savedstate
 
 import (
 	"encoding/json"
@@ -17,6 +17,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/view"
 )
 
@@ -30,18 +31,18 @@ type abandonedAllocation struct {
 	HasClone bool `json:"rival,omitempty"`
 }
 
-// abandonedList holds abandoned allocations until their IDs are released. Its file
+// AbandonedList holds abandoned allocations until their IDs are released. Its file
 // is in the runtime directory, so that, like the containers, it survives a
 // restart of the daemon but not a reboot. It is safe for concurrent use.
-type abandonedList struct {
+type AbandonedList struct {
 	path   string
 	logger *slog.Logger
 	mutex  sync.Mutex
 	byID   map[string]abandonedAllocation
 }
 
-func loadAbandonedList(runtimeDirectory string, logger *slog.Logger) *abandonedList {
-	list := &abandonedList{path: filepath.Join(runtimeDirectory, abandonedFileName), logger: logger}
+func loadAbandonedList(runtimeDirectory string, logger *slog.Logger) *AbandonedList {
+	list := &AbandonedList{path: filepath.Join(runtimeDirectory, abandonedFileName), logger: logger}
 	encoded, err := os.ReadFile(list.path)
 	if err == nil {
 		err = json.Unmarshal(encoded, &list.byID)
@@ -52,7 +53,7 @@ func loadAbandonedList(runtimeDirectory string, logger *slog.Logger) *abandonedL
 	return list
 }
 
-func (l *abandonedList) addAllocations(added map[string]abandonedAllocation) error {
+func (l *AbandonedList) addAllocations(added map[string]abandonedAllocation) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.byID == nil {
@@ -62,7 +63,8 @@ func (l *abandonedList) addAllocations(added map[string]abandonedAllocation) err
 	return l.saveFile()
 }
 
-func (l *abandonedList) removeAllocation(id string) {
+// RemoveAllocation follows the release of id.
+func (l *AbandonedList) RemoveAllocation(id string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if _, found := l.byID[id]; found {
@@ -73,13 +75,13 @@ func (l *abandonedList) removeAllocation(id string) {
 	}
 }
 
-func (l *abandonedList) copyAllocations() map[string]abandonedAllocation {
+func (l *AbandonedList) copyAllocations() map[string]abandonedAllocation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return maps.Clone(l.byID)
 }
 
-func (l *abandonedList) saveFile() error {
+func (l *AbandonedList) saveFile() error {
 	encoded, err := json.Marshal(l.byID)
 	if err != nil {
 		return err
@@ -87,34 +89,16 @@ func (l *abandonedList) saveFile() error {
 	return renameio.WriteFile(l.path, encoded, 0o600, renameio.WithTempDir(filepath.Dir(l.path)))
 }
 
-// recordAbandonedAllocations saves the allocations of a stale instance for its successor.
-func (i *instance) recordAbandonedAllocations() error {
-	if i.hasClone && !isClosed(i.verified) {
-		// The clone has answered no request, so all of its allocations are the original's.
-		return nil
-	}
-	allocations, _ := i.node.Allocator.ListAllocations()
-	added := make(map[string]abandonedAllocation, len(allocations))
-	for _, allocation := range allocations {
-		// A reboot has ended the container, and no request has been answered since.
-		if !i.hasServed && allocation.Boot != 0 && allocation.Boot != i.config.getBoot() {
-			continue
-		}
-		added[allocation.ID] = abandonedAllocation{i.node.Allocator.Plan().ToAddress(allocation.Offset), i.node.Peer().Node, i.hasClone}
-	}
-	return i.abandoned.addAllocations(added)
-}
-
-// checkAbandonedAllocations adds to overview a conflict for each abandoned
-// allocation whose address another identity owns. It runs on the event loop.
-func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
-	allocations, protectedCount := i.abandoned.copyAllocations(), 0
+// AddConflicts adds to overview a conflict for each abandoned allocation
+// whose address another identity owns. It runs on the event loop of host.
+func (l *AbandonedList) AddConflicts(overview *api.Overview, host *node.Node) {
+	allocations, protectedCount := l.copyAllocations(), 0
 	for _, id := range slices.Sorted(maps.Keys(allocations)) {
-		offset, isInside := i.node.Allocator.Plan().ToOffset(allocations[id].Address)
-		if _, isReplaced := i.node.Allocator.LookupID(id); isReplaced || !isInside {
+		offset, isInside := host.Allocator.Plan().ToOffset(allocations[id].Address)
+		if _, isReplaced := host.Allocator.LookupID(id); isReplaced || !isInside {
 			continue
 		}
-		owner := i.node.Replica.Ring().Lookup(offset).Owner
+		owner := host.Replica.Ring().Lookup(offset).Owner
 		hasStoppedOwner := owner.Node == allocations[id].Node && !allocations[id].HasClone
 		if owner.IsZero() || hasStoppedOwner {
 			protectedCount++
@@ -123,12 +107,12 @@ func (i *instance) checkAbandonedAllocations(overview *api.Overview) {
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{
 			Addresses: allocations[id].Address.String(), AllocationIDs: []string{id},
 			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; restart the container, or run `ringlet release ID` if it is gone",
-				id, view.DescribeHost(i.node.Replica, owner)),
+				id, view.DescribeHost(host.Replica, owner)),
 		})
 	}
 	if protectedCount > 0 {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
 			"this host abandoned a stale identity that held %d allocations, listed in %s; restart those containers, then reclaim the old identity unless a copy of it runs elsewhere",
-			protectedCount, i.abandoned.path))
+			protectedCount, l.path))
 	}
 }
