@@ -12,6 +12,7 @@ func (i *instance) buildStatus() api.Status {
 	status := view.BuildStatus(i.node)
 	traffic := i.transport.Traffic()
 	status.BytesSent, status.BytesReceived, status.BytesSentBySite = traffic.BytesSent, traffic.BytesReceived, traffic.BytesSentBySite
+	status.FramesSent, status.LinkCount = traffic.FramesSent, i.transport.CountLinks()
 	status.Version, status.Counters = i.config.Version, maps.Clone(i.environment.Counters)
 	if err := convertStorageError(i.store.Err()); err != nil {
 		status.StorageError = err.Error()
