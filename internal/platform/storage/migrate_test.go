@@ -12,7 +12,7 @@ import (
 	"ringlet/internal/platform/storage/statedir"
 )
 
-// These tests write the side files of commit 4c224661. test/compatibility runs that release itself.
+// These tests write the side files of commit 4c224661. test/cluster runs that release itself.
 
 const legacyProgress = `{"phase":"confirmed"}`
 
