@@ -147,13 +147,12 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.markEarlierBoot(progress)
-	i.runtimes.getPortRemover().RestoreRetention()
 	if i.config.FenceHook.Path != "" {
 		i.node.Membership.SetFenceHook(i.runFenceHook)
 	}
 	i.commands = command.NewRunner(i.environment, i.node, command.Driver{ReadInterfaces: readHostInterfaces, GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
 	i.watchRoutes()
-	i.watchReservations()
+	i.openCleanupQueue()
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)

@@ -17,7 +17,8 @@ import (
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
-	"ringlet/internal/runtime/cni/portrecord"
+	"ringlet/internal/runtime/cleanup"
+	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
@@ -43,11 +44,9 @@ type runtimes struct {
 	dockerAllocated chan struct{}
 	// reservationChecksResumeAt is the loop time at which reservationCheckBackoff ends.
 	reservationChecksResumeAt atomic.Int64
-	// getPortRemover requires the node.
-	getPortRemover func() *release.PortRemover
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
 	shortageEnd atomic.Int64
-	flows       staleFlows
+	cleanup     *cleanup.Queue
 	// untracked is nil if scans are off.
 	untracked chan<- netns.Reference
 }
@@ -62,12 +61,7 @@ func (i *instance) startRuntimes() (err error) {
 		i.logger.Error("cannot apply the releases made while the daemon was down", "error", err)
 	}
 	i.goroutines.Go(func() { i.runtimes.releaser.Run(i.lifetime) })
-	i.goroutines.Go(func() { i.runtimes.getPortRemover().Run(i.lifetime, i.logger) })
-	// The instance does not wait for this goroutine, which the kernel can block.
-	go i.runFlowDeletion()
-	i.goroutines.Go(i.protectPeerPort)
-	// Entering a namespace can block, so the instance does not wait for this goroutine.
-	go i.followMACChanges()
+	i.startKernelUpkeep()
 	if err := i.startGC(); err != nil {
 		return err
 	}
@@ -85,7 +79,7 @@ func (i *instance) stopRuntimes() {
 	if i.runtimes.releaser == nil {
 		return
 	}
-	if err := i.runtimes.flows.deleteAllFlows(i.node.Allocator); err != nil {
+	if err := i.runtimes.cleanup.DeleteAllFlows(); err != nil {
 		i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err)
 	}
 }
@@ -94,7 +88,7 @@ func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.NotificationPath, d.serveAttachmentRelease)
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodPost, spool.SpaceSearchPath, newOperationHandler(d, (*instance).searchForSpace))
-	server.AddRoute(fasthttp.MethodGet, portrecord.DaemonPortsPath, newOperationHandler(d, (*instance).listListeners))
+	server.AddRoute(fasthttp.MethodGet, cni.ListenersPath, newOperationHandler(d, (*instance).listListeners))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.CollectionPath, newOperationHandler(d, (*instance).collectGarbage))
@@ -144,7 +138,7 @@ type inspection struct {
 }
 
 func inspectNamespace(i *instance, namespace netns.Reference) (inspection, error) {
-	return inspection{CanInspect: strings.EqualFold(i.config.Runtimes.Scan, "all") && namespace.CanInspect()}, nil
+	return inspection{CanInspect: i.scansAllNamespaces() && namespace.CanInspect()}, nil
 }
 
 // allocateWithReplacement frees the static address of a container that is gone, if a
@@ -157,10 +151,10 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 	if allocation.Kind == allocator.KindCNI {
 		allocation.Uptime = spool.ReadUptime()
 	}
-	deadline := time.Now().Add(flowDeletionTimeout)
+	deadline := time.Now().Add(cleanup.FlowDeletionTimeout)
 	result, err := i.requests.Allocate(allocation)
 	if err == nil {
-		i.runtimes.flows.awaitDeletion(result.Allocation, deadline)
+		i.runtimes.cleanup.AwaitFlowDeletion(result.Allocation, deadline)
 	}
 	return result, err
 }

@@ -36,7 +36,6 @@ type namespaceScanner struct {
 
 func (i *instance) newScanner() (gate.Scanner, error) {
 	mode := strings.ToLower(i.config.Runtimes.Scan)
-	i.prepareCleanup()
 	if i.config.Runtimes.isScanOff() {
 		return i.startEmptyScan, nil
 	} else if mode != "all" && mode != "peers" {
@@ -94,11 +93,11 @@ func consumeQueue[Item any](stopped <-chan struct{}, queue <-chan Item, handle f
 // startScan implements gate.Scanner. It normally ends the first scan before it returns,
 // so that the first requests need not wait.
 func (s *namespaceScanner) startScan(ticket allocator.ScanTicket, done func(gate.Scan)) {
-	s.instance.runtimes.flows.recordRestoration(s.instance.loop.Now())
+	queue := s.instance.runtimes.cleanup
+	queue.BeginScan(ticket, s.instance.loop.Now())
 	result := make(chan gate.Scan, 1)
 	s.scans <- func() {
-		scan := s.readNamespaces(ticket)
-		s.instance.cleanUpPassingAddresses(ticket, scan)
+		scan := queue.RunScan(ticket, func() gate.Scan { return s.readNamespaces(ticket) })
 		result <- scan
 		s.instance.loop.Post(func() {
 			if len(result) > 0 {

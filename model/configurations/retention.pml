@@ -1,2 +1,2 @@
-/* A container that ends without a DEL, a failing portmap, later local holders, compactions and restarts. */
+/* A container that ends without a DEL, failing and slow removals, reloads of the firewall and restarts. */
 #include "../retention/model.pml"

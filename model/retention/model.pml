@@ -1,66 +1,72 @@
 /*
- * The retention of an address for portmap: internal/runtime/release and internal/daemon/gatecleanup.go.
- * One host has one address, to which a port mapping of its first container leads. The address must
- * not move while that rule exists. The model assumes that the ADD wrote its record, and that listings work.
+ * The hold of an address for its port mappings: internal/runtime/cleanup. One host has one address, to which a
+ * port mapping of its first container leads. No other holder may get the address, here or on another host,
+ * while that rule exists, and no removal may delete the rule of the next holder.
  */
 
 #include "../check.pml"
 
-mtype = { mapped_address_moved };
-mtype = { address_moved };
+mtype = { mapped_address_reused, running_container_lost_rule };
+mtype = { address_moved, address_reused };
 mtype = {
-  retain_at_gate,        /* A scan retains an address whose released container has a record. */
-  retain_at_start,       /* A daemon that starts retains the address of each record without an allocation. */
-  retain_while_recorded, /* A removal that succeeds and keeps its record ends no retention. */
-  check_port_removal,    /* The plugin keeps the record if the rule outlasts a successful portmap. */
-  keep_listed_record,    /* The daemon gives up no record whose rule is listed. */
-  withhold_retained      /* No transfer includes a retained address. */
+  retain_at_gate,        /* A scan holds a quarantined address whose rule remains. */
+  retain_at_start,       /* The first scan of a daemon also lists the rules to free addresses. */
+  retain_while_removing, /* A removal that is still running holds its address, even without a listed rule. */
+  check_port_removal,    /* A removal has succeeded only if a listing shows that. */
+  repair_holder_only,    /* A repair restores a recorded rule only while its container has the allocation. */
+  withhold_retained      /* No request and no transfer gets a held address. */
 };
-mtype = { allocated, gated, unused, moved };
+mtype = { allocated, gated, unused, reused };
 
 mtype phase = allocated;
-/* is_first_holder means that the allocation, or the release in the log, names the first container. */
-bool is_first_holder = true, has_interface = true, has_rule = true, has_record = true, is_retained;
+bool has_rule = true, has_record = true, is_held, is_removing, is_first_scan;
 
 active proctype host() {
+  /* An earlier release may have left the address free with its rule. */
+  if
+  :: skip
+  :: d_step { phase = unused; has_record = false; is_first_scan = true }
+  fi;
   do
-  :: d_step { has_interface -> has_interface = false }
-  /* The runtime's DEL. */
-  :: d_step { phase == allocated && is_first_holder -> has_rule = false; has_record = false; has_interface = false; phase = gated }
-  /* Collection, CNI GC or a release through the API. */
+  /* A release, with or without a DEL. */
   :: d_step { phase == allocated -> phase = gated }
-  /* With scans off, the address passes although its interface exists. */
-  :: d_step {
-       phase == gated ->
-       WHEN(is_first_holder && has_record && IS_ENFORCED(retain_at_gate)) is_retained = true END_WHEN;
-       phase = unused
-     }
-  :: d_step { phase == unused -> phase = allocated; is_first_holder = false }
-  /* A compaction. */
-  :: d_step { phase == unused -> is_first_holder = false }
-  /* A restart. */
-  :: d_step {
-       phase != moved ->
-       is_retained = has_record && !(phase == allocated && is_first_holder) && IS_ENFORCED(retain_at_start);
-       phase = (phase == unused -> gated : phase)
-     }
+  /* A DEL, a reload of the firewall, or a late DEL of a chained portmap. */
+  :: d_step { has_rule -> has_rule = false }
+  :: d_step { has_record -> has_record = false }
+  :: d_step { has_record && (phase == allocated || !IS_ENFORCED(repair_holder_only)) -> has_rule = true }
+  /* A scan. */
   :: atomic {
-       has_record && !(phase == allocated && is_first_holder) ->
+       phase == gated || (phase == unused && (is_held || is_first_scan)) ->
        if
-       :: has_interface -> is_retained = is_retained && IS_ENFORCED(retain_while_recorded)
-       :: !has_interface -> has_rule = false; has_record = false
-       /* portmap succeeds without effect. */
-       :: !has_interface -> has_record = has_rule && IS_ENFORCED(check_port_removal)
-       /* It has failed too often. */
-       :: !has_interface -> has_record = has_rule && IS_ENFORCED(keep_listed_record)
-       fi
+       :: is_removing -> is_held = has_rule || IS_ENFORCED(retain_while_removing)
+       :: !is_removing && has_rule && (phase == gated || is_held || IS_ENFORCED(retain_at_start)) ->
+          if
+          :: has_rule = false; is_held = false
+          /* The removal fails, outlasts the scan, or has no effect. */
+          :: is_held = IS_ENFORCED(retain_at_gate)
+          :: is_removing = true; is_held = true
+          :: is_held = IS_ENFORCED(check_port_removal)
+          fi
+       :: else -> is_held = false
+       fi;
+       is_first_scan = false;
+       WHEN(!is_held) phase = unused END_WHEN
      }
-  :: d_step { is_retained && !has_record -> is_retained = false }
   :: d_step {
-       phase == unused && !(is_retained && IS_ENFORCED(withhold_retained)) ->
-       phase = moved;
-       WHEN(has_rule) report_violation(mapped_address_moved) END_WHEN;
-       report_event(address_moved)
+       is_removing ->
+       WHEN(phase == reused) report_violation(running_container_lost_rule) END_WHEN;
+       is_removing = false; has_rule = false
+     }
+  /* A restart. The log keeps the quarantine, but not the hold. */
+  :: d_step { phase != reused -> is_held = false; is_removing = false; is_first_scan = true }
+  :: atomic {
+       phase == unused && !is_first_scan && !(is_held && IS_ENFORCED(withhold_retained)) ->
+       phase = reused;
+       WHEN(has_rule) report_violation(mapped_address_reused) END_WHEN;
+       if
+       :: report_event(address_moved)
+       :: report_event(address_reused)
+       fi
      }
   od
 }

@@ -22,6 +22,6 @@ func TestLateDeleteWithoutANamespaceKeepsTheNewAttachment(t *testing.T) {
 		if len(host.listAllocations()) == 0 {
 			violation = errors.New("the repeated DEL has released the new attachment")
 		}
-		knownbug.ExpectFailure(t, "K15", violation)
+		knownbug.ExpectFailure(t, "K15", violation, "the repeated DEL has released the new attachment")
 	})
 }

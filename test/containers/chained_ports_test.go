@@ -2,18 +2,14 @@ package containers
 
 import (
 	"fmt"
-	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/runtime/cni/portrecord"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -43,28 +39,16 @@ func TestDaemonRemovesTheChainedPortMappingsOfGoneContainersOnly(t *testing.T) {
 			namespace, _ := publishThroughChain(t, host, mainPlugin, hostPort)
 			namespace.Run("ip", "link", "delete", "eth0")
 		}
-		_, vethCall := publishThroughChain(t, host, vethPlugin, "9091")
-		_, ptpCall := publishThroughChain(t, host, "ptp", "9092")
+		publishThroughChain(t, host, vethPlugin, "9091")
+		publishThroughChain(t, host, "ptp", "9092")
 		for id := range host.listAllocations() {
 			host.runRinglet("release", id)
 		}
-		waitUntil(t, "the daemon has run portmap twice", func() bool { return len(portrecord.ListPendingDeletes(host.runtimeDirectory)) <= 2 })
-		// The daemon may not have reached the running containers yet.
-		for _, pending := range portrecord.ListPendingDeletes(host.runtimeDirectory) {
-			invocation, err := pending.ReadFile()
-			require.NoError(t, err)
-			command := newCommand(invocation.Executable)
-			command.Env = append(invocation.Environment, "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
-			require.NoError(t, command.Run())
-		}
+		waitUntil(t, "the addresses of the gone containers have passed the gate", func() bool { return host.getOverview().Kernel.GatedCount == 2 })
 		rules := listNATRules(t)
 		require.NotContains(t, rules, "--dport 808")
 		require.Contains(t, rules, "--dport 9091 -j DNAT")
 		require.Contains(t, rules, "--dport 9092 -j DNAT")
-
-		host.deleteContainer(vethCall)
-		host.deleteContainer(ptpCall)
-		require.Empty(t, portrecord.ListPendingDeletes(host.runtimeDirectory))
 	})
 }
 
@@ -85,9 +69,8 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 				})
 				require.Equal(t, routerAddress, getSourceAddress(router, uplinkAddress+":8080"))
 
-				t.Log("the exemption returns without the files of the runtime directory")
+				t.Log("the exemption returns after a restart")
 				host.stopWithSignal(syscall.SIGTERM)
-				require.NoError(t, os.RemoveAll(host.runtimeDirectory+"/pending-deletes"))
 				host.restartDaemon()
 				waitForSuccess(t, "nft", "list table ip ringlet_port_6790")
 				host.stopWithSignal(syscall.SIGTERM)
@@ -100,7 +83,6 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
-		// The daemon's periodic removal can precede one reuse, but not all.
 		for _, hostPort := range []string{"8081", "8082", "8083"} {
 			namespace, _ := publishThroughChain(t, host, "ptp", hostPort)
 			namespace.Run("ip", "link", "delete", "eth0")
@@ -117,7 +99,6 @@ func TestChainedPortMappingEndsBeforeAnImmediateReuse(t *testing.T) {
 func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
 	runIsolated(t, nil, func() {
 		local, peer := startHostPair(t)
-		// The daemon's periodic removal can precede one move, but not all.
 		for index, mainPlugin := range []string{"ptp", vethPlugin, "ptp"} {
 			hostPort := fmt.Sprint(8081 + index)
 			namespace, _ := publishThroughChain(t, local, mainPlugin, hostPort)
@@ -128,24 +109,6 @@ func TestPortMappingEndsBeforeItsAddressMovesToAnotherHost(t *testing.T) {
 			waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
 			require.NotContains(t, listNATRules(t), "--to-destination")
 		}
-	})
-}
-
-func TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow(t *testing.T) {
-	runIsolated(t, nil, func() {
-		local, peer := startHostPair(t)
-		namespace, _ := publishThroughChain(t, local, "ptp", "8080")
-		address := local.listAllocations()["cni/pods/8080/eth0"]
-		runCommand(t, "mv", pluginDirectory+"/portmap", pluginDirectory+"/real-portmap")
-		writeFile(t, pluginDirectory+"/portmap", "#!/bin/sh\nuntil test -e /run/resume; do sleep 0.1; done\nexec "+pluginDirectory+"/real-portmap\n")
-		require.NoError(t, os.Chmod(pluginDirectory+"/portmap", 0o755))
-		namespace.Run("ip", "link", "delete", "eth0")
-		require.Zero(t, local.callPlugin(pluginCall{command: "GC", version: "1.1.0", fields: `"cni.dev/valid-attachments": [],`}))
-		resume := func() { assert.NoError(t, os.WriteFile("/run/resume", nil, 0o600)) }
-		defer time.AfterFunc(waitTimeout/2, resume).Stop()
-		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}
-		waitUntil(t, "the next holder starts", func() bool { return peer.callPlugin(next).Code == 0 })
-		require.NotContains(t, listNATRules(t), "--to-destination")
 	})
 }
 
@@ -175,7 +138,6 @@ func TestChainedPortMappingEndsAlthoughItsNamespacePathIsReused(t *testing.T) {
 func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock, "--scan", "off")
-		// The daemon's periodic removal can precede one restart, but not all.
 		for _, hostPort := range []string{"8081", "8082", "8083"} {
 			id := "cni/pods/" + hostPort + "/eth0"
 			namespace, _ := publishThroughChain(t, host, vethPlugin, hostPort)
@@ -184,41 +146,8 @@ func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) 
 			namespace.Unmount()
 			host.runRinglet("release", id)
 			publishThroughChain(t, host, vethPlugin, hostPort)
-			require.NotContains(t, listNATRules(t), earlierAddress+":80")
+			waitUntil(t, "the mapping to the earlier address has ended", func() bool { return !strings.Contains(listNATRules(t), earlierAddress+":80") })
 			require.Contains(t, listNATRules(t), host.listAllocations()[id]+":80")
 		}
-	})
-}
-
-func TestFailedRemovalOfAChainedMappingIsRepeatedAndEndsItsFlows(t *testing.T) {
-	runIsolated(t, nil, func() {
-		// The daemon itself deletes the flows of a free address only after 10 s.
-		host := startSingleHost(t, fleetBlock, "--scan", "off")
-		router := createUplink(t)
-		namespace, _ := publishThroughChain(t, host, vethPlugin, "8080")
-		serveSourceAddress(t, namespace)
-		getSourceAddress(router, uplinkAddress+":8080")
-		pending := portrecord.ListPendingDeletes(host.runtimeDirectory)[0]
-		invocation, err := pending.ReadFile()
-		require.NoError(t, err)
-		runRemoval := func(environment []string) error {
-			command := newCommand(invocation.Executable)
-			command.Env = append(slices.Clone(environment), "CNI_COMMAND="+portrecord.ChainedRemovalCommand)
-			return command.Run()
-		}
-		writeFile(t, "/run/failing/portmap", "#!/bin/sh\nexit 1\n")
-		require.NoError(t, os.Chmod("/run/failing/portmap", 0o755))
-		failing := invocation
-		failing.Environment = append(slices.Clone(invocation.Environment), "CNI_PATH=/run/failing")
-		require.NoError(t, pending.WriteFile(failing))
-		namespace.Run("ip", "link", "delete", "eth0")
-		host.runRinglet("release", invocation.ID)
-
-		require.Error(t, runRemoval(failing.Environment))
-		require.FileExists(t, string(pending))
-		require.Contains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=8080")
-		require.NoError(t, runRemoval(invocation.Environment))
-		require.NotContains(t, listNATRules(t), "--to-destination")
-		require.NotContains(t, runCommand(t, "cat", "/proc/net/nf_conntrack"), "dport=8080")
 	})
 }

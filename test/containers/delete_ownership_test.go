@@ -12,7 +12,7 @@ func listNATRules(t *testing.T) string { return runCommand(t, "iptables", "-t", 
 func TestDeleteOfAnotherNamespaceChangesNothing(t *testing.T) {
 	for _, condition := range []string{"none", "restricted_scan", "full_runtime_directory", "stopped_daemon"} {
 		t.Run(condition, func(t *testing.T) {
-			runIsolated(t, []string{"mkfs.ext4"}, func() {
+			runIsolated(t, []string{"mkfs.ext4", "nft"}, func() {
 				createUplink(t)
 				host := startHostOnSmallDisks(t)
 				running, call := newVethContainer(t, "web")
@@ -38,12 +38,12 @@ func TestDeleteOfAnotherNamespaceChangesNothing(t *testing.T) {
 					host.restartDaemon()
 				}
 				require.Len(t, host.listAllocations(), 1)
-				require.Contains(t, listNATRules(t), "8080")
+				require.Contains(t, listOwnMappings(t), "8080")
 				running.Run(formatPing(uplinkAddress)...)
 
 				host.deleteContainer(attached)
 				requireNoAttachment(t, host)
-				require.NotContains(t, listNATRules(t), "8080")
+				require.NotContains(t, listOwnMappings(t), "8080")
 			})
 		})
 	}
@@ -70,27 +70,25 @@ func TestDeleteWithoutTheDaemonRemovesOnlyItsOwnInterface(t *testing.T) {
 
 func TestDeleteWithoutRulesNeedsNoXtablesLock(t *testing.T) {
 	runIsolated(t, []string{"iptables-legacy", "flock"}, func() {
-		runCommand(t, "sh", "-ec", `mount -t tmpfs tmpfs /usr/local/sbin
-			for name in iptables iptables-save; do ln -s "$(command -v iptables-legacy)" /usr/local/sbin/$name; done`)
+		selectLegacyIPTables(t)
 		host := startSingleHost(t, fleetBlock)
 		namespace, call := newVethContainer(t, "web")
 		host.attachContainer(call)
 		namespace.Run("ip", "link", "delete", "eth0")
-		startProcess(t, "flock", "--no-fork", "/run/xtables.lock", "sleep", "1000")
-		waitUntil(t, "the lock is held", func() bool { return newCommand("flock", "--nonblock", "/run/xtables.lock", "true").Run() != nil })
+		holdXtablesLock(t)
 		host.deleteContainer(call)
 		requireNoAttachment(t, host)
 	})
 }
 
 func TestRepeatedAddThatFailsAfterTheGrantKeepsTheAttachment(t *testing.T) {
-	runIsolated(t, nil, func() {
+	runIsolated(t, []string{"nft"}, func() {
 		createUplink(t)
 		host := startSingleHost(t, fleetBlock)
 		running, call := newVethContainer(t, "web")
 		call.fields = portMappings
 		host.attachContainer(call)
-		runCommand(t, "ln", "--symbolic", "--force", "/bin/false", pluginDirectory+"/portmap")
+		blockPortMappings(t)
 		for _, call.fields = range []string{portMappings, `"ipFamilies": ["IPv6"],`, `"routes": [{"dst": "10.1.0.0/16"}, {"dst": "10.1.0.0/16"}],`} {
 			require.NotZero(t, host.runPluginCommand("ADD", call).Code, call.fields)
 			require.Len(t, host.listAllocations(), 1, call.fields)

@@ -22,7 +22,7 @@ func TestNetworkReloadKeepsAReservedAddress(t *testing.T) {
 		if result := host.runPluginCommand("ADD", call); result.Code != 0 {
 			violation = fmt.Errorf("the ADD of the reload failed: %+v", result)
 		}
-		knownbug.ExpectFailure(t, "N243", violation)
+		knownbug.ExpectFailure(t, "N243", violation, "reserved")
 	})
 }
 

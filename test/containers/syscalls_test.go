@@ -2,15 +2,12 @@ package containers
 
 import (
 	"fmt"
-	"net/netip"
 	"regexp"
 	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/runtime/cni/portrecord"
 )
 
 // allFamiliesDump matches a dump of the routes of AF_UNSPEC. strace may not decode it on a socket of another namespace.
@@ -21,26 +18,23 @@ func TestAddAndDeleteDoNoWorkForEachRunningContainer(t *testing.T) {
 		const runningCount = 600
 		host := startSingleHost(t, fleetBlock)
 		_, call := newVethContainer(t, "web")
-		address := netip.MustParseAddr("198.18.0.0")
+		call.fields = portMappings
 		for index := range runningCount {
-			id := fmt.Sprint("running-", index)
-			address = address.Next()
-			require.NoError(t, portrecord.LocatePendingDelete(host.runtimeDirectory, id, address).WriteFile(portrecord.Invocation{ID: id, Executable: "/bin/true"}))
+			writeFile(t, fmt.Sprint(host.runtimeDirectory, "/port-mappings/running-interface-", index), "")
 		}
-		for index, command := range []string{"ADD", "DEL"} {
+		for _, command := range []string{"ADD", "DEL"} {
 			call.command = command
 			plugin := host.newPluginCommand(call)
 			traced := newCommand("strace", "--follow-forks", "--output", "/run/trace", "--trace=getdents64,sendto", plugin.Path)
 			traced.Env, traced.Stdin = plugin.Env, plugin.Stdin
 			require.NoError(t, traced.Run())
-			require.Len(t, portrecord.ListPendingDeletes(host.runtimeDirectory), runningCount+1-index)
 
 			trace, listedCount := runCommand(t, "cat", "/run/trace"), 0
 			for _, match := range regexp.MustCompile(`(\d+) entries`).FindAllStringSubmatch(trace, -1) {
 				count, _ := strconv.Atoi(match[1])
 				listedCount += count
 			}
-			require.NotZero(t, listedCount, trace)
+			require.Contains(t, trace, "sendto")
 			assert.Less(t, listedCount, runningCount/10, "directory entries that %s lists", command)
 			assert.Empty(t, allFamiliesDump.FindString(trace), "this dump takes the kernel's global lock")
 		}

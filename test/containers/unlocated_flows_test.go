@@ -39,7 +39,7 @@ func TestFlowsInASharedTableEndAfterAReleaseWithoutANamespace(t *testing.T) {
 		if hasFlow(t) {
 			violation = errors.New("the previous holder's flow remains")
 		}
-		knownbug.ExpectFailure(t, "N119", violation)
+		knownbug.ExpectFailure(t, "N119", violation, "the previous holder's flow remains")
 	})
 }
 

@@ -1,7 +1,6 @@
 package containers
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,29 +19,6 @@ func TestVethReplacesTheRouteOfThePreviousHolder(t *testing.T) {
 	})
 }
 
-func TestVethRemovesTheMappingsOfAFailedPortmap(t *testing.T) {
-	runIsolated(t, nil, func() {
-		host := startSingleHost(t, fleetBlock)
-		_, call := newVethContainer(t, "web")
-		call.fields = portMappings
-		portmapPath := pluginDirectory + "/portmap"
-		require.NoError(t, os.Remove(portmapPath))
-		writeFile(t, portmapPath, "#!/bin/sh\necho $CNI_COMMAND >>/run/portmap.log\ntest -e /run/portmap.succeeds\n")
-		require.NoError(t, os.Chmod(portmapPath, 0o755))
-		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "exit status 1")
-		require.Equal(t, "ADD\nDEL", runCommand(t, "cat", "/run/portmap.log"))
-		requireNoAttachment(t, host)
-		host.deleteContainer(call)
-
-		t.Log("an address stays allocated while its mappings remain")
-		writeFile(t, "/run/portmap.succeeds", "")
-		host.attachContainer(call)
-		require.NoError(t, os.Remove("/run/portmap.succeeds"))
-		require.Contains(t, host.runPluginCommand("DEL", call).Msg, "exit status 1")
-		require.Len(t, host.listAllocations(), 1)
-	})
-}
-
 func TestVethDeleteInAnEarlierNamespaceKeepsTheAttachment(t *testing.T) {
 	runIsolated(t, nil, func() {
 		createUplink(t)
@@ -55,5 +31,23 @@ func TestVethDeleteInAnEarlierNamespaceKeepsTheAttachment(t *testing.T) {
 		host.deleteContainer(staleCall)
 		require.Len(t, host.listAllocations(), 1)
 		current.Run(formatPing(uplinkAddress)...)
+	})
+}
+
+// blockPortMappings makes every ADD with a published port fail, by a chain that has the name of a base chain and another hook.
+func blockPortMappings(t *testing.T) {
+	runCommand(t, "nft", "flush ruleset; add table ip ringlet_hostports { chain output { type filter hook input priority 0; }; }")
+}
+
+func TestVethLeavesNothingIfItCannotPublishAPort(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "web")
+		call.fields = portMappings
+		blockPortMappings(t)
+		require.Contains(t, host.runPluginCommand("ADD", call).Msg, "nftables table ringlet_hostports")
+		require.Empty(t, listOwnMappings(t))
+		requireNoAttachment(t, host)
+		host.deleteContainer(call)
 	})
 }

@@ -193,13 +193,16 @@ func TestVethLeavesNothingAfterAFailedAdd(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, smallBlock)
 		namespace, valid := newVethContainer(t, "web")
-		require.NoError(t, os.Remove(pluginDirectory+"/portmap"))
 		for fields, expected := range map[string]string{
 			`"mtu": 9,`: "mtu is 9", `"mtu": "1500",`: "expected number", `"ipFamily": "IPv4",`: "unsupported field", `"ipFamilies": ["IPv4", "IPv4"],`: "one of each",
 			`"ipMasq": true,`: "--masquerade", `"ipam": {"type": "host-local"},`: `remove "ipam"`, `"routes": [{"dst": "0.0.0.0/0", "gw": "10.32.0.1"}],`: "only neighbor",
-			`"args": {"cni": {"ips": ["10.99.0.1"]}},`:                    "outside",
-			`"routes": [{"dst": "10.1.0.0/16"}, {"dst": "10.1.0.0/16"}],`: "add the route to 10.1.0.0/16",
-			`"routes": [],` + portMappings:                                "lacks the standard plugin portmap",
+			`"args": {"cni": {"ips": ["10.99.0.1"]}},`:                                    "outside",
+			`"routes": [{"dst": "10.1.0.0/16"}, {"dst": "10.1.0.0/16"}],`:                 "add the route to 10.1.0.0/16",
+			formatPortMappings(`"containerPort": 80`):                                     "portMappings[0]: hostPort is absent",
+			formatPortMappings(`"hostPort": 65536, "containerPort": 80`):                  "hostPort is 65536",
+			formatPortMappings(`"hostPort": 80, "containerPort": 1.5`):                    "containerPort is 1.5",
+			formatPortMappings(`"hostPort": 80, "containerPort": 80, "protocol": "icmp"`): "expected tcp, udp or sctp",
+			formatPortMappings(`"hostPort": 80, "containerPort": 80, "hostIP": "web"`):    "expected an IP address",
 		} {
 			call := valid
 			call.fields = fields
@@ -404,7 +407,7 @@ func TestVethAsSecondInterface(t *testing.T) {
 }
 
 func TestVethWithPortmapAndBandwidth(t *testing.T) {
-	runIsolated(t, nil, func() {
+	runIsolated(t, []string{"nft"}, func() {
 		router := createUplink(t)
 		host := startSingleHost(t, fleetBlock)
 		server, call := newVethContainer(t, "server")
@@ -433,7 +436,7 @@ func TestVethWithPortmapAndBandwidth(t *testing.T) {
 		host.attachContainer(call)
 		requirePublishedPort()
 		host.deleteContainer(call)
-		require.NotContains(t, runCommand(t, "iptables", "-t", "nat", "-S"), "8080")
+		require.NotContains(t, listNATRules(t)+listOwnMappings(t), "8080")
 		requireNoAttachment(t, host)
 	})
 }

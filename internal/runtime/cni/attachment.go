@@ -13,6 +13,8 @@ import (
 const (
 	// IDPrefix starts the allocation ID of every attachment.
 	IDPrefix = "cni/"
+	// ListenersPath is the API path at which a GET returns the daemon's TCP "listeners".
+	ListenersPath = "/v1/cni/listeners"
 	// maxNameBytes limits a network name and a container ID.
 	maxNameBytes = 240
 	// maxInterfaceBytes is the kernel's limit on an interface name.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/testing/knownbug"
 )
@@ -58,7 +57,7 @@ func TestRestoredEntryOfAnOlderPluginReleasesNothing(t *testing.T) {
 	if len(f.host.ListIDs()) == 0 {
 		violation = errors.New("the restored DEL has released a later allocation")
 	}
-	knownbug.ExpectFailure(t, "N17", violation)
+	knownbug.ExpectFailure(t, "N17", violation, "the restored DEL has released a later allocation")
 }
 
 // At cluster version 1, a restart loses the namespace of a running container, and may infer a reboot.
@@ -70,15 +69,4 @@ func TestDeleteReleasesAnAllocationWithoutANamespace(t *testing.T) {
 	require.NoError(t, f.pending.Write(spool.Entry{ID: attachmentID, Namespace: webNamespace}))
 	require.NoError(t, f.ApplyPending())
 	require.Empty(t, f.host.ListIDs())
-}
-
-func TestPortRemovalIsRepeatedUnlessThePluginLacksIt(t *testing.T) {
-	for message, expectedCount := range map[string]int{"expected ADD, DEL, CHECK, STATUS, GC or VERSION": 0, "DEL of portmap failed": 1} {
-		directory, record := t.TempDir(), portrecord.Record{HostInterface: "absent0"}
-		executable := filepath.Join(directory, "plugin")
-		require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\necho "+message+"\nexit 1\n"), 0o700))
-		require.NoError(t, record.WriteFile(directory, portrecord.Invocation{ID: attachmentID, Executable: executable}))
-		require.ErrorContains(t, removeMappingsIfAbandoned(t.Context(), directory, record), message)
-		require.Len(t, portrecord.ListRecords(directory), expectedCount)
-	}
 }

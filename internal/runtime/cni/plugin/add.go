@@ -16,6 +16,8 @@ type addRequest struct {
 	id     string
 	static staticAddresses
 	routes []route
+	// ports is set only by ringlet-veth.
+	ports []publishedPort
 	// families holds indexes of the variable families. It is empty unless the network sets ipFamilies.
 	families []int
 	// namespace is zero if CNI_NETNS is not visible.
@@ -60,14 +62,8 @@ func (c *invocation) runAllocation(request *addRequest, attach func() error) err
 		return err
 	}
 	defer lock.Close()
-	// A program that portmap uses may be gone by the end of the ADD, as during an upgrade of its package.
-	unseenPrograms := firewallPrograms
-	if len(c.getPortMappings().GetArray()) > 0 {
-		unseenPrograms = listAbsentPrograms(unseenPrograms)
-	}
-	if err = attach(); err == nil {
-		c.recordPendingDelete(request, unseenPrograms)
-	} else if request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
+	err = attach()
+	if err != nil && request.mayHoldAddress && len(request.attached) == 0 && !c.mayUseAddress(request) {
 		// After an error here, the runtime's DEL or garbage collection releases the address.
 		if c.spoolRelease(spool.Entry{ID: request.id, Namespace: request.namespace}) == nil && !c.isReplyMissing {
 			_ = c.notifyDaemon()

@@ -6,7 +6,6 @@ import (
 
 	"ringlet/internal/core/attachment"
 	"ringlet/internal/platform/netns"
-	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -40,10 +39,6 @@ func (c *invocation) deleteAttachment() error {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	// A runtime sends DEL to the later entries of a chain first. After an error, the daemon repeats that of portmap.
-	if !c.hasPortRecord(id) {
-		_ = portrecord.RemovePendingDeletes(c.runtimeDirectory, id)
 	}
 	var daemonErr error
 	if !isDeleted {

@@ -5,7 +5,6 @@ import (
 	"os"
 	"time"
 
-	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -14,7 +13,7 @@ const (
 	// The variables name its runtime directory and its allocation ID.
 	saveCommand           = "RINGLET_SAVE_RELEASE"
 	saveDirectoryVariable = "RINGLET_RUNTIME_DIR"
-	saveIDVariable        = portrecord.IDVariable
+	saveIDVariable        = "RINGLET_RELEASE_ID"
 	saveTimeout           = time.Second
 )
 

@@ -17,7 +17,6 @@ import (
 	"github.com/valyala/fastjson"
 
 	"ringlet/internal/runtime/cni"
-	"ringlet/internal/runtime/cni/portrecord"
 	"ringlet/internal/runtime/cni/spool"
 )
 
@@ -90,12 +89,6 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		return c.listVersions(input), nil
 	case saveCommand:
 		return nil, c.copyPendingRelease()
-	case portrecord.RemovalCommand:
-		return nil, c.removeAbandonedMappings()
-	case portrecord.ChainedRemovalCommand:
-		return nil, c.removeChainedMappings(c.loadRemovalEnvironment(), c.getenv)
-	case portrecord.ListingCommand:
-		return nil, c.printDestinations()
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
 		run = func() error { return c.addAttachment(result) }

@@ -1,179 +1,167 @@
 package plugin
 
 import (
-	"errors"
-	"io/fs"
+	"cmp"
+	"context"
+	"math"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/valyala/fastjson"
 
-	"ringlet/internal/platform/conntrack"
+	"ringlet/internal/platform/hostport"
 	"ringlet/internal/platform/veth"
-	"ringlet/internal/runtime/cni/portrecord"
+	"ringlet/internal/runtime/cni"
 )
 
-// checkPortMappings refuses a mapping that would divert the connections to the daemon.
-func (d vethDriver) checkPortMappings() error {
-	mappings := d.getPortMappings().GetArray()
-	if len(mappings) == 0 {
-		return nil
-	}
-	reply, err := d.callDaemon("GET", portrecord.DaemonPortsPath, "")
-	if getErrorCode(err) == codeCheckFailed {
-		return nil // The daemon is of an older release.
-	}
-	for _, element := range reply.GetArray("listeners") {
-		listener, _ := netip.ParseAddrPort(string(element.GetStringBytes()))
-		if slices.ContainsFunc(mappings, func(mapping *fastjson.Value) bool { return divertsListener(mapping, listener) }) {
-			return newError(codeInvalidConfig, "hostPort %d cannot be published, because the ringlet daemon listens on %s; choose another port", listener.Port(), listener)
+// portmapRemovalTimeout limits the wait for the xtables lock. The daemon repeats a removal that has failed.
+const portmapRemovalTimeout = time.Second
+
+// publishedPort is an element of runtimeConfig.portMappings.
+type publishedPort struct {
+	protocol string
+	// hostAddress is invalid if the port is published on every address of both families.
+	hostAddress             netip.Addr
+	hostPort, containerPort uint16
+}
+
+func (c *invocation) hasPublishedPorts() bool {
+	elements, _ := getArray(c.config, "runtimeConfig", "portMappings") // ADD has refused another type.
+	return len(elements) > 0
+}
+
+func (c *invocation) getPublishedPorts() ([]publishedPort, error) {
+	elements, err := getArray(c.config, "runtimeConfig", "portMappings")
+	ports := make([]publishedPort, len(elements))
+	for index, element := range elements {
+		if ports[index], err = parsePublishedPort(element); err != nil {
+			return nil, newError(codeInvalidConfig, "runtimeConfig.portMappings[%d]: %v", index, err)
 		}
 	}
-	return err
+	return ports, err
 }
 
-func divertsListener(mapping *fastjson.Value, listener netip.AddrPort) bool {
-	protocol := strings.ToLower(string(findMember(mapping, "protocol").GetStringBytes()))
-	hostAddress, _ := netip.ParseAddr(string(findMember(mapping, "hostIP").GetStringBytes()))
-	hostAddress = hostAddress.Unmap()
-	hasOtherAddress := hostAddress.IsValid() && !hostAddress.IsUnspecified() && !listener.Addr().IsUnspecified() && hostAddress != listener.Addr().Unmap()
-	return findMember(mapping, "hostPort").GetInt() == int(listener.Port()) && protocol != "udp" && protocol != "sctp" && !hasOtherAddress
+func parsePublishedPort(element *fastjson.Value) (port publishedPort, err error) {
+	if port.hostPort, err = getPortNumber(element, "hostPort"); err != nil {
+		return port, err
+	}
+	if port.containerPort, err = getPortNumber(element, "containerPort"); err != nil {
+		return port, err
+	}
+	protocol, err := getString(element, "protocol")
+	if err != nil {
+		return port, err
+	}
+	port.protocol = cmp.Or(strings.ToLower(protocol), "tcp")
+	if hostport.GetProtocolNumber(port.protocol) == 0 {
+		return port, newError(codeInvalidConfig, "protocol is %.100q, expected tcp, udp or sctp", protocol)
+	}
+	hostIP, err := getString(element, "hostIP")
+	if err != nil || hostIP == "" {
+		return port, err
+	}
+	address, err := netip.ParseAddr(hostIP)
+	if err != nil || address.Zone() != "" {
+		return port, newError(codeInvalidConfig, "hostIP is %.100q, expected an IP address", hostIP)
+	}
+	port.hostAddress = address.Unmap()
+	return port, nil
 }
 
-// publishPorts leaves only the attachment's own port mappings leading to addresses.
-func (d vethDriver) publishPorts(id string, pair *veth.Pair, addresses []netip.Addr, result *fastjson.Value) error {
-	isRepeated := false
-	for _, record := range portrecord.ListRecords(d.runtimeDirectory) {
-		if record.HostInterface == pair.HostName && slices.Equal(record.Addresses, addresses) && d.hasPortMappings() {
-			// portmap replaces the rules, and a failure must not remove those of a running container.
-			isRepeated = true
-		} else if record.HostInterface == pair.HostName || hasCommonAddress(record.Addresses, addresses) {
-			if err := d.removeEarlierMappings(record, id); err != nil {
-				return err
+func getPortNumber(element *fastjson.Value, key string) (uint16, error) {
+	field, err := getField(element, fastjson.TypeNumber, key)
+	if err != nil {
+		return 0, err
+	}
+	if field == nil {
+		return 0, newError(codeInvalidConfig, "%s is absent, expected an integer from 1 to 65535", key)
+	}
+	number := field.GetUint()
+	if number == 0 || number > math.MaxUint16 {
+		return 0, newError(codeInvalidConfig, "%s is %s, expected an integer from 1 to 65535", key, field)
+	}
+	return uint16(number), nil
+}
+
+// buildMappings returns a mapping of each of ports to each of addresses, unless its hostIP has the other family.
+func buildMappings(ports []publishedPort, addresses []netip.Addr) (mappings []hostport.Mapping) {
+	for _, address := range addresses {
+		wildcard := netip.PrefixFrom(address, 0).Masked().Addr()
+		for _, port := range ports {
+			if hostAddress := cmp.Or(port.hostAddress, wildcard); hostAddress.Is4() == address.Is4() {
+				mappings = append(mappings, hostport.Mapping{
+					Protocol: port.protocol,
+					Host:     netip.AddrPortFrom(hostAddress, port.hostPort), Container: netip.AddrPortFrom(address, port.containerPort),
+				})
 			}
 		}
 	}
-	if !d.hasPortMappings() {
+	return mappings
+}
+
+// rejectDaemonPorts refuses a port that would divert the connections to the daemon.
+func (d vethDriver) rejectDaemonPorts(ports []publishedPort) error {
+	if len(ports) == 0 {
 		return nil
 	}
-	record := portrecord.Record{HostInterface: pair.HostName, Addresses: addresses}
-	executable, _ := os.Executable()
-	// A full runtime directory must not fail a start. DEL and GC do not need the record.
-	writeRecord := func(unusedProgram string) {
-		_ = record.WriteFile(d.runtimeDirectory, portrecord.Invocation{ID: id, Executable: executable, Environment: append(os.Environ(),
-			saveDirectoryVariable+"="+d.runtimeDirectory, saveIDVariable+"="+id, portrecord.AbsentProgramsVariable+"="+unusedProgram)})
-	}
-	earlierUnusedProgram := d.readUnusedProgram(record)
-	writeRecord("")
-	err := d.runPortmap(id, result)
-	if err == nil {
-		// A repeated ADD may select the other backend, and then both have rules.
-		if unusedProgram := findUnusedProgram(id, addresses); !isRepeated || unusedProgram == earlierUnusedProgram {
-			writeRecord(unusedProgram)
+	reply, err := d.callDaemon("GET", cni.ListenersPath, "")
+	for _, element := range reply.GetArray("listeners") {
+		listener, _ := netip.ParseAddrPort(string(element.GetStringBytes()))
+		if slices.ContainsFunc(ports, func(port publishedPort) bool { return port.divertsListener(listener) }) {
+			return newError(codeInvalidConfig,
+				"hostPort %d cannot be published, because the ringlet daemon listens on %s; choose another port", listener.Port(), listener)
 		}
-	} else if !isRepeated {
-		// The record goes in any case, since a broken portmap must not fail the address's next holder.
-		return errors.Join(err, d.runPortmap(id, nil), record.RemoveFile(d.runtimeDirectory))
 	}
 	return err
 }
 
-// readUnusedProgram returns the firewall program that is known to hold no rule of record, or "".
-func (c *invocation) readUnusedProgram(record portrecord.Record) string {
-	saved, _ := record.ReadFile(c.runtimeDirectory) // After an error, it has no variables.
-	return saved.GetVariable(portrecord.AbsentProgramsVariable)
+func (p publishedPort) divertsListener(listener netip.AddrPort) bool {
+	isWildcard := !p.hostAddress.IsValid() || p.hostAddress.IsUnspecified() || listener.Addr().IsUnspecified()
+	return p.protocol == "tcp" && p.hostPort == listener.Port() && (isWildcard || p.hostAddress == listener.Addr().Unmap())
 }
 
-// removeEarlierMappings removes the mappings of record during an ADD of lockedID.
-func (d vethDriver) removeEarlierMappings(record portrecord.Record, lockedID string) error {
-	earlier, err := record.ReadFile(d.runtimeDirectory)
-	if err == nil && earlier.ID != lockedID {
-		lock, lockErr := d.lockAttachment(earlier.ID)
-		if lockErr != nil {
-			return lockErr
-		}
-		defer lock.Close()
-		_, err = record.ReadFile(d.runtimeDirectory)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
+func (d vethDriver) getMappingOwner(pair *veth.Pair) hostport.Owner {
+	return hostport.Owner{RuntimeDirectory: d.runtimeDirectory, HostInterface: pair.HostName}
+}
+
+// publishPorts also removes the mappings that an earlier ADD of the attachment has left.
+func (d vethDriver) publishPorts(pair *veth.Pair, ports []publishedPort, addresses []netip.Addr) error {
+	owner, mappings := d.getMappingOwner(pair), buildMappings(ports, addresses)
+	if len(mappings) == 0 && !owner.HasRecord() {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	pair, err := veth.Open(earlier.ID, "", "")
-	if err != nil {
-		return err
-	}
-	defer pair.Close()
-	// portmap finds rules by ID. If an older release, which keeps no records, has attached that ID again, they are in use.
-	if attached := pair.ListNeighbors(); earlier.ID == lockedID || len(attached) == 0 || hasCommonAddress(attached, record.Addresses) {
-		if err := d.runPortmap(earlier.ID, nil); err != nil {
+	if slices.ContainsFunc(mappings, func(mapping hostport.Mapping) bool { return mapping.Host.Addr().Is4() }) {
+		if err := pair.EnableLoopbackRouting(); err != nil {
 			return err
 		}
-		if err := d.checkRecordedRemoval(earlier.ID, record); err != nil {
-			return newError(codeTryAgainLater, "remove the published ports of %q: %v", earlier.ID, err)
-		}
-		deleteFlows(record.Addresses)
 	}
-	return record.RemoveFile(d.runtimeDirectory)
+	return owner.SetMappings(mappings)
 }
 
-// checkRecordedRemoval follows portmap's DEL of record. It accepts any result once the pending
-// delete of id is gone, which is how the daemon gives up on a firewall that cannot be listed.
-func (c *invocation) checkRecordedRemoval(id string, record portrecord.Record) error {
-	for _, address := range record.Addresses {
-		if pending, err := portrecord.LocatePendingDelete(c.runtimeDirectory, id, address).ReadFile(); err == nil {
-			reader := newFirewallReader(pending.GetVariable)
-			reader.absentPrograms += " " + c.readUnusedProgram(record)
-			return reader.checkRemoval(id, record.Addresses)
-		}
-	}
-	return nil
-}
-
-// removeAbandonedMappings answers portrecord.RemovalCommand, which the daemon runs in the recorded environment.
-func (c *invocation) removeAbandonedMappings() error {
-	id := c.loadRemovalEnvironment()
-	lock, err := c.lockAttachment(id)
-	if err != nil {
+// checkPublishedPorts accepts the mappings of portmap, which served a container that another release or plugin attached.
+func (d vethDriver) checkPublishedPorts(pair *veth.Pair, addresses []netip.Addr) error {
+	ports, err := d.getPublishedPorts()
+	owner, mappings := d.getMappingOwner(pair), buildMappings(ports, addresses)
+	if err != nil || len(mappings) == 0 {
 		return err
 	}
-	defer lock.Close()
-	pair, err := veth.Open(id, "", "")
-	if err != nil {
-		return err
+	if err = owner.CheckMappings(mappings); err == nil {
+		return nil
 	}
-	defer pair.Close()
-	if attached, err := pair.FindNamespace(); err != nil || attached.Inode != 0 {
-		return err
+	if destinations, _ := hostport.ListDestinations(); !owner.HasRecord() && hasCommonAddress(destinations, addresses) {
+		return nil
 	}
-	records := c.listPortRecords(pair)
-	if _, err := (vethDriver{c}).deletePair(id, pair, false); err != nil {
-		return err
-	}
-	if c.hasPortRecord(id) {
-		return errors.New("a port mapping may remain after the DEL of portmap; check that iptables and nft work")
-	}
-	for _, record := range records {
-		deleteFlows(record.Addresses)
-	}
-	return nil
+	return newError(codeCheckFailed, "the published ports of %s: %v", addresses, err)
 }
 
-func (c *invocation) listPortRecords(pair *veth.Pair) []portrecord.Record {
-	return slices.DeleteFunc(portrecord.ListRecords(c.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface != pair.HostName })
+// removePortmapMappings frees the host ports at once. The daemon would only before the addresses are reused.
+func removePortmapMappings(addresses []netip.Addr) {
+	ctx, cancel := context.WithTimeout(context.Background(), portmapRemovalTimeout)
+	defer cancel()
+	_ = hostport.RemovePortmapMappings(ctx, addresses) // See portmapRemovalTimeout.
 }
-
-func (c *invocation) hasPortRecord(id string) bool {
-	hostInterface := veth.FormatHostName(id)
-	return slices.ContainsFunc(portrecord.ListRecords(c.runtimeDirectory), func(record portrecord.Record) bool { return record.HostInterface == hostInterface })
-}
-
-// deleteFlows follows the removal of mappings that may have outlasted the daemon's deletion of the flows.
-// It ignores a failure, as on a kernel without ctnetlink, which would fail every retry too.
-func deleteFlows(addresses []netip.Addr) { _ = conntrack.DeleteFlows(addresses) }
 
 func hasCommonAddress(left, right []netip.Addr) bool {
 	return slices.ContainsFunc(left, func(address netip.Addr) bool { return slices.Contains(right, address) })

@@ -52,7 +52,7 @@ func (d vethDriver) checkInterface(id string, previousResult *fastjson.Value) er
 	if err := pair.Check(addresses, destinations); err != nil {
 		return newError(codeCheckFailed, "the interface %s in %q: %v", pair.ContainerName, pair.Namespace.Path, err)
 	}
-	return nil
+	return d.checkPublishedPorts(pair, addresses)
 }
 
 // isOnInterface reports whether the entry address of result.ips belongs to the container's interface name.

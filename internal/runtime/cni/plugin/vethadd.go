@@ -28,6 +28,9 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	if err != nil {
 		return err
 	}
+	if request.ports, err = d.getPublishedPorts(); err != nil {
+		return err
+	}
 	if err := d.copyPreviousResult(result); err != nil {
 		return err
 	}
@@ -36,7 +39,7 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 		return err
 	}
 	defer pair.Close()
-	if err := d.checkPortMappings(); err != nil {
+	if err := d.rejectDaemonPorts(request.ports); err != nil {
 		return err
 	}
 	if mac != (veth.MAC{}) {
@@ -114,7 +117,7 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 	}
 	addresses, err := d.configurePair(pair, mtu, request, assignments, result)
 	if err == nil {
-		return d.publishPorts(request.id, pair, addresses, result)
+		return d.publishPorts(pair, request.ports, addresses)
 	}
 	if len(request.attached) > 0 && pair.IsCreated() {
 		return errors.Join(err, restorePair(pair, mtu, request.attached))

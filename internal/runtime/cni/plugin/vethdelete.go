@@ -1,7 +1,6 @@
 package plugin
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"strings"
@@ -31,28 +30,22 @@ func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
 	case !isNamedBy(attached, entry):
 		return false, errOtherNamespace
 	}
-	return d.deletePair(entry.ID, pair, d.hasPortMappings())
+	if d.hasPublishedPorts() && !d.getMappingOwner(pair).HasRecord() {
+		// An earlier release has delegated the ports to portmap.
+		removePortmapMappings(pair.ListNeighbors())
+	}
+	return d.deletePair(pair, d.hasPublishedPorts())
 }
 
-func (d vethDriver) hasPortMappings() bool { return len(d.getPortMappings().GetArray()) > 0 }
-
-// deletePair removes the port mappings of id, and the pair if it exists. It keeps the record of a mapping that outlasts a successful portmap.
-func (d vethDriver) deletePair(id string, pair *veth.Pair, mayHaveMappings bool) (hasExisted bool, err error) {
-	records := d.listPortRecords(pair)
-	if mayHaveMappings || len(records) > 0 {
-		if err := d.runPortmap(id, nil); err != nil {
+// deletePair removes the pair if it exists, and its port mappings. Without mayHaveMappings, only a record makes it look for those.
+func (d vethDriver) deletePair(pair *veth.Pair, mayHaveMappings bool) (hasExisted bool, err error) {
+	owner := d.getMappingOwner(pair)
+	if mayHaveMappings || owner.HasRecord() {
+		if err := owner.SetMappings(nil); err != nil {
 			return false, err
 		}
 	}
-	if hasExisted, err = pair.Detach(); err != nil {
-		return hasExisted, err
-	}
-	for _, record := range records {
-		if d.checkRecordedRemoval(id, record) == nil {
-			err = errors.Join(err, record.RemoveFile(d.runtimeDirectory))
-		}
-	}
-	return hasExisted, err
+	return pair.Detach()
 }
 
 // detachByAllocation handles a DEL for which no pair shows the attachment's namespace: the
@@ -66,8 +59,8 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 	case pair.Namespace != nil && pair.IsHostNamespace():
 		return false, nil
 	case getErrorCode(err) == codeCheckFailed:
-		// A failed ADD has removed its mappings, and the same failure must not block its DEL.
-		hasExisted, _ := d.deletePair(entry.ID, pair, d.hasPortMappings())
+		// The failure of an ADD must not block its DEL.
+		hasExisted, _ := d.deletePair(pair, d.hasPublishedPorts())
 		return hasExisted, nil
 	case d.isSpooled(entry):
 		return false, nil
@@ -75,10 +68,13 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		// Nothing is attached here, so the container's rules are those of another namespace.
 		return false, nil
 	}
-	if hasExisted, err := d.deletePair(entry.ID, pair, d.hasPortMappings()); hasExisted || err != nil {
+	if hasExisted, err := d.deletePair(pair, d.hasPublishedPorts()); hasExisted || err != nil {
 		return hasExisted, err
 	}
 	// A runtime deletes with the current configuration, so another plugin may have attached the container.
+	if d.hasPublishedPorts() {
+		removePortmapMappings(listAllocatedAddresses(allocation))
+	}
 	attachment, _ := cni.ParseAllocationID(entry.ID)
 	if err := ipmasq.RemoveRules(attachment, d.deadline); err != nil {
 		return false, newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", entry.ID, err)
@@ -117,13 +113,8 @@ func (d vethDriver) deleteStaleInterface(id string, addresses []netip.Addr) erro
 		return err
 	}
 	defer pair.Close()
-	hasCapability := findMember(findMember(d.config, "capabilities"), "portMappings").GetBool()
-	if len(d.listPortRecords(pair)) == 0 {
-		// Without the capability, portmap may be chained, and ignores GC. The daemon repeats that DEL, and logs its failure.
-		if err := d.removeMappingsTo(id, addresses); err != nil && hasCapability {
-			return err
-		}
-	}
-	_, err = d.deletePair(id, pair, false)
+	// A chained portmap ignores GC.
+	removePortmapMappings(addresses)
+	_, err = d.deletePair(pair, true)
 	return err
 }

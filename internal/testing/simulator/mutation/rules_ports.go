@@ -2,20 +2,22 @@ package mutation
 
 func init() { Mutations = append(Mutations, portMutations...) }
 
-// portMutations remove the rules that keep an address on its host while a port mapping may lead to it.
+// portMutations remove the rules that keep an address unused while a port mapping may lead to it.
 var portMutations = []Mutation{
 	removeTestedRule("gate-retains-nothing", Test{"test/containers", "TestAddressStaysOnItsHostWhileIPTablesFails"},
-		Edit{"daemon/gatecleanup.go", "AwaitRemoval(offsetByPath)", "AwaitRemoval(nil)"}),
+		Edit{"runtime/cleanup/mappings.go", "q.mappings.held.AddMany(append(stale, undecided...))", "_ = undecided"}),
 	removeTestedRule("restart-forgets-retention", Test{"test/containers", "TestAddressStaysOnItsHostAfterARestart"},
-		Edit{"runtime/release/ports.go", "r.AwaitRemoval(offsetByPath)", ""}),
+		Edit{"runtime/cleanup/mappings.go", "q.local.Counts().IsUnscanned", "false"}),
 	removeTestedRule("transfer-ignores-retention", Test{"internal/protocol/refill", "TestLeaveNamesThePublishedPorts"},
 		Edit{"core/allocator/transitional.go", "a.holds.ReplaceHolds(hold.Cleanup, offsets)", ""}),
-	removeTestedRule("delete-trusts-portmap", Test{"test/containers", "TestAddressGetsNoHolderAfterADelete"},
-		Edit{"runtime/cni/plugin/vethdelete.go", "if d.checkRecordedRemoval(id, record) == nil {", "{"}),
-	removeTestedRule("skipped-removal-ends-retention", Test{"internal/runtime/release", "TestRetentionOutlasts"},
-		Edit{"runtime/release/retention.go", "if !hasFile(path) || (", "if err == nil || ("}),
-	removeTestedRule("failures-end-retention", Test{"internal/runtime/release", "TestFailedRemovalsEnd"},
-		Edit{"runtime/release/chainedports.go", "case hasListedMapping(ctx, pending):", "case false:"}),
-	removeTestedRule("repeated-add-forgets-backend", Test{"test/containers", "TestDeleteKeepsItsRecordWhile"},
-		Edit{"runtime/cni/plugin/ports.go", "!isRepeated || unusedProgram ==", "true || unusedProgram =="}),
+	removeTestedRule("delete-trusts-portmap", Test{"test/containers", "TestAddressStaysOnItsHostWhileIPTablesFails"},
+		Edit{"platform/hostport/legacy.go", "hasStaleMapping(); !remains {", "hasStaleMapping(); !remains || true {"}),
+	removeTestedRule("skipped-removal-ends-retention", Test{"test/containers", "TestDonorGivesOtherAddressesThanThoseWithAMapping"},
+		Edit{"runtime/cleanup/mappings.go", "return offsets, errRunning", "return nil, nil"}),
+	removeTestedRule("failures-end-retention", Test{"test/containers", "TestAddressStaysOnItsHostAfterARestart"},
+		Edit{"runtime/cleanup/mappings.go", "return offsets, removal.err", "return nil, nil"}),
+	removeTestedRule("repeated-add-forgets-backend", Test{"test/containers", "TestRepeatedAddReplacesThePublishedPorts"},
+		Edit{"platform/hostport/hostport.go", "o.HasRecord() || len(mappings) == 0", "len(mappings) == 0"}),
+	removeTestedRule("repair-maps-released-address", Test{"test/containers", "TestPublishedPortReturnsAfterAFirewallReload"},
+		Edit{"platform/hostport/hostport.go", "!slices.ContainsFunc(mappings, isForeign) {", "!slices.ContainsFunc(mappings, isForeign) || true {"}),
 }

@@ -1,13 +1,14 @@
-package daemon
+package cleanup
 
 import (
-	"cmp"
+	"context"
 	"fmt"
+	"iter"
+	"log/slog"
 	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,7 +18,6 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/conntrack"
-	"ringlet/internal/protocol/gate"
 )
 
 const (
@@ -29,8 +29,8 @@ const (
 	shortFlowRetention = 2 * time.Second
 	// flowCheckInterval limits how long flows remain after their address has moved to another host.
 	flowCheckInterval = 100 * time.Millisecond
-	// flowDeletionTimeout limits the wait for a deletion, from a request's arrival or the stop of the instance.
-	flowDeletionTimeout = time.Second
+	// FlowDeletionTimeout limits the wait for a deletion, from a request's arrival or the stop of the daemon.
+	FlowDeletionTimeout = time.Second
 )
 
 // staleFlows holds the released addresses whose conntrack entries would lead to their next holder.
@@ -42,9 +42,6 @@ type staleFlows struct {
 	wakeups  chan struct{}
 	// directory, unless empty, has a file for each element of byOffset, so that a crash loses none.
 	directory string
-	// restoredAt is the loop time of the first scan. The addresses that were gated until then come from the log.
-	restoredAt time.Duration
-	holders    reservedHolders
 }
 
 // flowOwner describes the last holder of an address.
@@ -53,48 +50,6 @@ type flowOwner struct {
 	scannedAt time.Time
 	// removed is closed when it leaves staleFlows.
 	removed chan struct{}
-}
-
-// recordRestoration runs at the start of each scan, whose loop time is now.
-func (f *staleFlows) recordRestoration(now time.Duration) { f.restoredAt = cmp.Or(f.restoredAt, now) }
-
-// recordScan takes those of gated that scan is about to pass through the gate, and returns their offsets.
-func (f *staleFlows) recordScan(gated []allocator.GatedAddress, scan gate.Scan, local *allocator.Allocator) (passed []block.Offset) {
-	for _, released := range gated {
-		switch offset := released.Offset; {
-		// An earlier scan may have missed the address, because its search was pending.
-		case isFoundInScan(offset, scan):
-			f.mutex.Lock()
-			if owner := f.byOffset[offset]; owner != nil {
-				f.removeOwner(offset, owner)
-			}
-			f.mutex.Unlock()
-		// A restart gates addresses again that have long been in use on other hosts, or on the machine that they are reserved for.
-		case released.Since <= f.restoredAt && local.Plan().IsReserved(offset) && !f.holders.containsOffset(offset):
-		case scan.Err == nil && ownsOffset(local, offset):
-			f.addOwner(offset, released.ReleasedID)
-			passed = append(passed, offset)
-		}
-	}
-	return passed
-}
-
-func isFoundInScan(offset block.Offset, scan gate.Scan) bool {
-	return len(scan.Configured[offset]) > 0 || slices.Contains(scan.Attached, offset)
-}
-
-// listUnlocatedAddresses returns the gated addresses without a recorded namespace, which include those of a restored snapshot.
-func listUnlocatedAddresses(ticket allocator.ScanTicket, local *allocator.Allocator) (gated []allocator.GatedAddress) {
-	for _, offset := range ticket.Unlocated {
-		if entry, isGated := local.LookupGated(offset); isGated {
-			gated = append(gated, entry)
-		}
-	}
-	return gated
-}
-
-func ownsOffset(local *allocator.Allocator, offset block.Offset) bool {
-	return local.CountOwned(block.NewSpan(offset, offset+1)) > 0
 }
 
 func (f *staleFlows) addOwner(offset block.Offset, id string) {
@@ -108,6 +63,14 @@ func (f *staleFlows) addOwner(offset block.Offset, id string) {
 	if f.directory != "" && os.MkdirAll(f.directory, 0o700) == nil {
 		// A full runtime directory must not keep the address gated.
 		_ = os.WriteFile(f.getPath(offset), []byte(id), 0o600)
+	}
+}
+
+func (f *staleFlows) cancelDeletion(offset block.Offset) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if owner := f.byOffset[offset]; owner != nil {
+		f.removeOwner(offset, owner)
 	}
 }
 
@@ -147,8 +110,9 @@ func (f *staleFlows) requestCheck() {
 	}
 }
 
-// awaitDeletion returns once the address of allocation has no flows of another ID, or at deadline.
-func (f *staleFlows) awaitDeletion(allocation allocator.Allocation, deadline time.Time) {
+// AwaitFlowDeletion returns once the address of allocation has no flows of another ID, or at deadline.
+func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time.Time) {
+	f := &q.flows
 	f.mutex.Lock()
 	owner := f.byOffset[allocation.Offset]
 	f.mutex.Unlock()
@@ -183,7 +147,7 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 
 // deleteFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
 func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block.Plan) (remainingCount int, _ error) {
-	err := conntrack.DeleteFlows(listFlowAddresses(owners, plan))
+	err := conntrack.DeleteFlows(listAddresses(maps.Keys(owners), plan))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for offset, owner := range owners {
@@ -192,9 +156,10 @@ func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block
 	return len(f.byOffset), err
 }
 
-// deleteAllFlows runs when the instance stops. No daemon follows a leave, and one of an older release
+// DeleteAllFlows runs when the daemon stops. No daemon follows a leave, and one of an older release
 // would leave the files in place until they name the addresses of running containers.
-func (f *staleFlows) deleteAllFlows(local *allocator.Allocator) error {
+func (q *Queue) DeleteAllFlows() error {
+	f, local := &q.flows, q.local
 	// This spares the flows of each ID that has its address again.
 	f.selectDueOwners(local)
 	f.mutex.Lock()
@@ -208,36 +173,52 @@ func (f *staleFlows) deleteAllFlows(local *allocator.Allocator) error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(flowDeletionTimeout):
-		return fmt.Errorf("timeout after %s", flowDeletionTimeout)
+	case <-time.After(FlowDeletionTimeout):
+		return fmt.Errorf("timeout after %s", FlowDeletionTimeout)
 	}
 }
 
-func listFlowAddresses(owners map[block.Offset]*flowOwner, plan *block.Plan) (addresses []netip.Addr) {
-	for offset := range owners {
+// listAddresses returns the addresses of offsets in each family of plan.
+func listAddresses(offsets iter.Seq[block.Offset], plan *block.Plan) (addresses []netip.Addr) {
+	for offset := range offsets {
 		// A loaded offset may be of another cluster's plan.
 		if offset >= plan.Size() {
 			continue
 		}
-		if addresses = append(addresses, plan.ToAddress(offset)); plan.IPv6Prefix.IsValid() {
+		addresses = append(addresses, plan.ToAddress(offset))
+		if plan.IPv6Prefix.IsValid() {
 			addresses = append(addresses, plan.ToIPv6Address(offset))
 		}
 	}
 	return addresses
 }
 
-// runFlowDeletion requires the restored state.
-func (i *instance) runFlowDeletion() {
-	flows, failureLog := &i.runtimes.flows, rate.Sometimes{Interval: time.Hour}
-	timer := time.AfterFunc(time.Hour, flows.requestCheck)
-	timer.Stop()
-	consumeQueue(i.lifetime.Done(), flows.wakeups, func(struct{}) {
-		remainingCount, err := flows.deleteFlows(flows.selectDueOwners(i.node.Allocator), i.node.Allocator.Plan())
+func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocator, logger *slog.Logger) {
+	failureLog := rate.Sometimes{Interval: time.Hour}
+	var nextCheck <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wakeups:
+		case <-nextCheck:
+		}
+		remainingCount, err := f.deleteFlows(f.selectDueOwners(local), local.Plan())
 		if err != nil {
-			failureLog.Do(func() { i.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
+			failureLog.Do(func() { logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
 		}
+		nextCheck = nil
 		if remainingCount > 0 {
-			timer.Reset(flowCheckInterval)
+			nextCheck = time.After(flowCheckInterval)
 		}
-	})
+	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
 }

@@ -1,9 +1,10 @@
-package daemon
+// Package neighbors keeps the neighbor entries of ringlet-veth's pairs correct while their containers change the interface.
+package neighbors
 
 import (
 	"context"
 	"errors"
-	"strings"
+	"log/slog"
 	"time"
 
 	"github.com/mdlayher/netlink"
@@ -22,18 +23,15 @@ const (
 	linkOverflowDelay = time.Second
 )
 
-// followMACChanges keeps the traffic of a container of ringlet-veth flowing after it gets another MAC address.
-func (i *instance) followMACChanges() {
-	if !strings.EqualFold(i.config.Runtimes.Scan, "all") {
-		return
-	}
+// FollowContainerLinks repairs each pair whose container's end changes, until ctx is done.
+func FollowContainerLinks(ctx context.Context, logger *slog.Logger) {
 	failureLog := rate.Sometimes{Interval: time.Hour}
 	logFailure := func(err error) {
-		if err != nil && i.lifetime.Err() == nil {
-			failureLog.Do(func() { i.logger.Warn("cannot follow the MAC addresses of containers", "error", err) })
+		if err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { logger.Warn("cannot follow the MAC addresses of containers", "error", err) })
 		}
 	}
-	logFailure(watchContainerLinks(i.lifetime, logFailure))
+	logFailure(watchContainerLinks(ctx, logFailure))
 }
 
 func watchContainerLinks(ctx context.Context, logFailure func(error)) error {

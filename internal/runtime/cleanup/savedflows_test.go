@@ -1,6 +1,7 @@
-package daemon
+package cleanup
 
 import (
+	"maps"
 	"os"
 	"testing"
 
@@ -29,7 +30,7 @@ func TestFlowOwnersOutlastACrashUntilTheirRemoval(t *testing.T) {
 	require.Contains(t, due, reused.Offset)
 	require.Contains(t, due, movedOffset)
 	require.NotContains(t, due, reloaded.Offset)
-	require.Len(t, listFlowAddresses(due, local.Plan()), 2)
+	require.Len(t, listAddresses(maps.Keys(due), local.Plan()), 2)
 
 	for offset, owner := range due {
 		restarted.removeOwner(offset, owner)

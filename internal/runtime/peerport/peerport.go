@@ -1,7 +1,11 @@
-package daemon
+// Package peerport keeps other programs' port mappings from diverting the connections of peers.
+package peerport
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,15 +13,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/platform/firewall"
-	"ringlet/internal/runtime/cni/portrecord"
 )
 
 const peerPortCheckInterval = 5 * time.Second
 
-// protectPeerPort keeps a chained portmap, whose mappings no plugin of Ringlet sees, from diverting the peers' connections.
-func (i *instance) protectPeerPort() {
-	listener, err := netip.ParseAddrPort(fmt.Sprint(i.transport.Address()))
+// ProtectListener exempts address from the mappings of a chained portmap, which no plugin of Ringlet sees, until ctx is done.
+func ProtectListener(ctx context.Context, address net.Addr, local *allocator.Allocator, logger *slog.Logger) {
+	listener, err := netip.ParseAddrPort(fmt.Sprint(address))
 	if err != nil || listener.Addr().IsLoopback() {
 		return
 	}
@@ -30,19 +34,19 @@ func (i *instance) protectPeerPort() {
 		}
 		if err != nil {
 			failureLog.Do(func() {
-				i.logger.Warn("cannot exempt the peer port from port mappings", "listener", listener, "error", err)
+				logger.Warn("cannot exempt the peer port from port mappings", "listener", listener, "error", err)
 			})
 		}
 	}
 	for isNeeded := false; ; {
 		// The rule would turn on connection tracking on a host without NAT.
-		isNeeded = isNeeded || (i.hasCNIContainer() && hasNAT())
+		isNeeded = isNeeded || (hasCNIContainer(local) && hasNAT())
 		if isNeeded {
 			setExemption(true)
 		}
 		select {
 		case <-time.After(peerPortCheckInterval):
-		case <-i.lifetime.Done():
+		case <-ctx.Done():
 			if isNeeded {
 				setExemption(false)
 			}
@@ -51,14 +55,10 @@ func (i *instance) protectPeerPort() {
 	}
 }
 
-// hasCNIContainer also reads the allocations, which outlast a deletion of the runtime directory.
-func (i *instance) hasCNIContainer() bool {
-	if len(portrecord.ListPendingDeletes(i.config.Storage.RuntimeDirectory)) > 0 {
-		return true
-	}
-	allocations, _ := i.node.Allocator.ListAllocations()
+func hasCNIContainer(local *allocator.Allocator) bool {
+	allocations, _ := local.ListAllocations()
 	return slices.ContainsFunc(allocations, func(allocation allocator.Allocation) bool {
-		return allocation.Kind == allocator.KindCNI && allocation.Namespace.IsKnown()
+		return allocation.Kind == container.KindCNI && allocation.Namespace.IsKnown()
 	})
 }
 

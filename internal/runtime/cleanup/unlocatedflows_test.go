@@ -1,4 +1,4 @@
-package daemon
+package cleanup
 
 import (
 	"testing"
@@ -13,13 +13,13 @@ import (
 // A snapshot restores a recently released address as a gated one without an ID, like one that a scan has found.
 func TestFlowsOfAnUnknownHolderAreStaleOnlyWhileNoInterfaceHasTheAddress(t *testing.T) {
 	const offset block.Offset = 3
-	flows, local := newFlowFixture(t, 10)
+	queue, local := newFlowFixture(t, 10)
 	local.EnableGate(func(bool) {})
 	local.FinishScan(local.BeginScan(), block.NewSet(block.NewSpan(offset, offset+1)), true)
-	released := listUnlocatedAddresses(local.BeginScan(), local)
+	ticket, flows := local.BeginScan(), &queue.flows
 
-	flows.recordScan(released, gate.Scan{IsSearchPending: true}, local)
+	queue.queueFlows(ticket, gate.Scan{IsSearchPending: true})
 	require.Contains(t, flows.byOffset, offset)
-	flows.recordScan(released, gate.Scan{Configured: map[block.Offset][]allocator.Namespace{offset: {{Inode: 7}}}}, local)
+	queue.queueFlows(ticket, gate.Scan{Configured: map[block.Offset][]allocator.Namespace{offset: {{Inode: 7}}}})
 	require.NotContains(t, flows.byOffset, offset)
 }

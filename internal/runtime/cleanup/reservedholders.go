@@ -1,4 +1,4 @@
-package daemon
+package cleanup
 
 import (
 	"os"
@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 )
 
 // reservedHolders is the set of reserved addresses whose flows belong to a local holder. A restart gates every address whose
@@ -61,19 +60,15 @@ func isAllocatedOrGated(offset block.Offset, local *allocator.Allocator) bool {
 	return isAllocated || isGated
 }
 
-// watchReservations records the holders of a new reservation at once, because the next scan can be a minute away.
-func (i *instance) watchReservations() {
-	i.node.Replica.Subscribe(func(change replica.Change) {
-		if change.Plan == nil {
-			return
+// RecordReservations runs on the event loop after a change of the plan. It records
+// the holders of a new reservation at once, because the next scan can be a minute away.
+func (q *Queue) RecordReservations() {
+	space := q.local.CopySpace()
+	reserved, _ := q.local.Plan().ListUnavailable()
+	for _, offset := range space.Gated.CopyIntersection(reserved).ToArray() {
+		if entry, _ := q.local.LookupGated(offset); q.restoredAt == 0 || entry.Since <= q.restoredAt {
+			space.Held.Remove(offset)
 		}
-		flows, space := &i.runtimes.flows, i.node.Allocator.CopySpace()
-		reserved, _ := i.node.Allocator.Plan().ListUnavailable()
-		for _, offset := range space.Gated.CopyIntersection(reserved).ToArray() {
-			if entry, _ := i.node.Allocator.LookupGated(offset); flows.restoredAt == 0 || entry.Since <= flows.restoredAt {
-				space.Held.Remove(offset)
-			}
-		}
-		flows.holders.updateOffsets(space.Held.CopyIntersection(reserved), nil, i.node.Allocator)
-	})
+	}
+	q.holders.updateOffsets(space.Held.CopyIntersection(reserved), nil, q.local)
 }

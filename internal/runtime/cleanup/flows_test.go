@@ -1,4 +1,4 @@
-package daemon
+package cleanup
 
 import (
 	"fmt"
@@ -11,27 +11,34 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/testing/knownbug"
 )
 
+type discardingAppender struct{}
+
+func (discardingAppender) Append(env.EntryKind, []byte) uint64 { return 0 }
+
 // newFlowFixture has freeCount free addresses, of which offset 2 has the flows of the ID "old".
-func newFlowFixture(t *testing.T, freeCount block.Offset) (*staleFlows, *allocator.Allocator) {
+func newFlowFixture(t *testing.T, freeCount block.Offset) (*Queue, *allocator.Allocator) {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	loop := eventloop.Start()
 	t.Cleanup(loop.Stop)
-	flows, local := &staleFlows{}, allocator.New(addresses, 0, loop, discardingAppender{})
+	local := allocator.New(addresses, 0, loop, discardingAppender{})
 	local.SetMode(allocator.Open)
 	local.Adopt(block.NewSpan(2, 2+freeCount))
-	flows.addOwner(2, "old")
-	return flows, local
+	queue := &Queue{local: local, config: Config{OwnsNetworkNamespace: true}}
+	queue.flows.addOwner(2, "old")
+	return queue, local
 }
 
 func TestFlowsEndEarlyOnlyOnANearlyFullHost(t *testing.T) {
 	for freeCount, expectedRetention := range map[block.Offset]time.Duration{1: 4 * time.Second, 100: 20 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			flows, local := newFlowFixture(t, freeCount)
+			queue, local := newFlowFixture(t, freeCount)
+			flows := &queue.flows
 			time.Sleep(expectedRetention)
 			require.Empty(t, flows.selectDueOwners(local))
 			time.Sleep(flowCheckInterval)
@@ -42,7 +49,8 @@ func TestFlowsEndEarlyOnlyOnANearlyFullHost(t *testing.T) {
 
 func TestImmediateReuseDoesNotWaitForAConntrackDump(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		flows, local := newFlowFixture(t, 1)
+		queue, local := newFlowFixture(t, 1)
+		flows := &queue.flows
 		allocation, err := local.Allocate(allocator.Request{ID: "new"})
 		require.NoError(t, err)
 		// The timer simulates the dump of a table with 100,000 flows.
@@ -53,10 +61,10 @@ func TestImmediateReuseDoesNotWaitForAConntrackDump(t *testing.T) {
 		})
 		defer dump.Stop()
 		startTime := time.Now()
-		flows.awaitDeletion(allocation, startTime.Add(flowDeletionTimeout))
+		queue.AwaitFlowDeletion(allocation, startTime.Add(FlowDeletionTimeout))
 		if elapsed := time.Since(startTime); elapsed > 10*time.Millisecond {
 			err = fmt.Errorf("the request waited for %s, expected at most 10ms", elapsed)
 		}
-		knownbug.ExpectFailure(t, "N236", err)
+		knownbug.ExpectFailure(t, "N236", err, "the request waited for 200ms")
 	})
 }

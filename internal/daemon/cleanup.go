@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"strings"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/quarantine"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/gate"
+	"ringlet/internal/runtime/cleanup"
+	"ringlet/internal/runtime/neighbors"
+	"ringlet/internal/runtime/peerport"
+)
+
+// openCleanupQueue follows the replay of the log, and precedes the first scan.
+func (i *instance) openCleanupQueue() {
+	i.runtimes.cleanup = cleanup.Open(i.lifetime, i.node.Allocator, cleanup.Config{
+		RuntimeDirectory: i.config.Storage.RuntimeDirectory, Logger: i.logger,
+		OwnsNetworkNamespace: i.scansAllNamespaces() || i.config.InstallRoutes.IsEnabled() || i.config.Masquerades,
+	})
+	i.node.Replica.Subscribe(func(change replica.Change) {
+		if change.Plan != nil {
+			i.runtimes.cleanup.RecordReservations()
+		}
+	})
+}
+
+func (i *instance) scansAllNamespaces() bool { return strings.EqualFold(i.config.Runtimes.Scan, "all") }
+
+// startKernelUpkeep starts the goroutines that maintain the containers' kernel state.
+// The instance does not wait for those that the kernel can block.
+func (i *instance) startKernelUpkeep() {
+	go i.runtimes.cleanup.Run(i.lifetime)
+	i.goroutines.Go(func() { peerport.ProtectListener(i.lifetime, i.transport.Address(), i.node.Allocator, i.logger) })
+	if i.scansAllNamespaces() {
+		go neighbors.FollowContainerLinks(i.lifetime, i.logger)
+	}
+}
+
+// startEmptyScan is the gate.Scanner of --scan off.
+func (i *instance) startEmptyScan(ticket quarantine.Ticket, done func(gate.Scan)) {
+	readNothing := func() gate.Scan { return gate.Scan{Restriction: gate.DisabledRestriction} }
+	if hasWork := i.runtimes.cleanup.BeginScan(ticket, i.loop.Now()); !hasWork {
+		done(readNothing())
+		return
+	}
+	// The instance does not wait for this goroutine, which the kernel can block.
+	go func() {
+		scan := i.runtimes.cleanup.RunScan(ticket, readNothing)
+		i.loop.Post(func() { done(scan) })
+	}()
+}
+
+func (i *instance) reportPortRemovals(overview *api.Overview) {
+	overview.Notices = append(overview.Notices, i.runtimes.cleanup.ListNotices()...)
+}

@@ -1,0 +1,188 @@
+// Package hostport maps ports of the host to containers, in the nftables tables named ringlet_hostports.
+// It also finds and removes the mappings of the standard plugin portmap.
+//
+// The CNI plugins link it, so it speaks netlink without a library. See journal/port-mappings.md.
+package hostport
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/conntrack"
+)
+
+// Mapping translates the destination of the connections to one port of the host.
+type Mapping struct {
+	// Protocol is "tcp", "udp" or "sctp".
+	Protocol string
+	// Host has the family of Container. An unspecified address stands for every address of the host.
+	Host, Container netip.AddrPort
+}
+
+// GetProtocolNumber returns the IP protocol number of a Mapping.Protocol, or 0 for another name.
+func GetProtocolNumber(protocol string) uint8 {
+	switch protocol {
+	case "tcp":
+		return unix.IPPROTO_TCP
+	case "udp":
+		return unix.IPPROTO_UDP
+	case "sctp":
+		return unix.IPPROTO_SCTP
+	}
+	return 0
+}
+
+// String returns the form that records and the comments of rules store.
+func (m Mapping) String() string {
+	return m.Protocol + " " + m.Host.String() + " " + m.Container.String()
+}
+
+func parseMapping(text string) (_ Mapping, isValid bool) {
+	protocol, endpoints, _ := strings.Cut(text, " ")
+	hostText, containerText, _ := strings.Cut(endpoints, " ")
+	host, hostErr := netip.ParseAddrPort(hostText)
+	container, containerErr := netip.ParseAddrPort(containerText)
+	if hostErr != nil || containerErr != nil || GetProtocolNumber(protocol) == 0 {
+		return Mapping{}, false
+	}
+	return Mapping{protocol, host, container}, host.Addr().Is4() == container.Addr().Is4()
+}
+
+// Owner holds the mappings of one attachment. Calls for one HostInterface must not overlap.
+type Owner struct {
+	RuntimeDirectory string
+	// HostInterface is the name of the host's end of the attachment's veth pair.
+	HostInterface string
+}
+
+// SetMappings atomically replaces the owner's mappings. They take precedence over the earlier ones of other owners.
+func (o Owner) SetMappings(mappings []Mapping) error {
+	// A first ADD need not list the rules.
+	mayHaveRules := o.HasRecord() || len(mappings) == 0
+	changed := slices.Concat(o.readRecord(), mappings)
+	// The record goes first, so that Repair does not restore the rules that this call deletes.
+	if err := o.removeRecord(); err != nil {
+		return err
+	}
+	err := runTransaction(func(change *transaction) error {
+		if mayHaveRules {
+			listed, err := change.listOwnRules()
+			if err != nil {
+				return err
+			}
+			obsolete := selectGroup(listed, o.HostInterface)
+			changed = append(changed, listMappings(obsolete)...)
+			change.deleteRules(obsolete)
+		}
+		added := buildRules(o.HostInterface, mappings)
+		for _, family := range listFamilies(added) {
+			change.ensureBaseChains(family)
+		}
+		change.insertRules(added)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("change the port mappings in the nftables table %s: %w", tableName, err)
+	}
+	// A full runtime directory must not fail a start. Only Repair needs the record.
+	_ = o.writeRecord(mappings)
+	deleteUDPFlows(changed)
+	return nil
+}
+
+// CheckMappings fails unless the kernel has the rules of mappings.
+func (o Owner) CheckMappings(mappings []Mapping) error {
+	return runTransaction(func(query *transaction) error {
+		listed, err := query.listOwnRules()
+		if err != nil {
+			return err
+		}
+		expected := buildRules(o.HostInterface, mappings)
+		if missing := subtractRules(expected, listed); len(missing) > 0 {
+			return fmt.Errorf("the nftables table %s lacks the rule %q", tableName, missing[0].comment)
+		}
+		for _, family := range listFamilies(expected) {
+			if !query.hasBaseChains(family) {
+				return fmt.Errorf("the nftables table %s is dormant, or lacks rules of its base chains", tableName)
+			}
+		}
+		return nil
+	})
+}
+
+// Repair removes the mappings of each owner whose interface is gone. It restores the recorded
+// rules that a reload of the firewall has deleted, if isHolder confirms each address of the record.
+func Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
+	var changed []Mapping
+	err := runTransaction(func(change *transaction) error {
+		// The rules are read before the records, because SetMappings removes them in the opposite order.
+		listed, err := change.listOwnRules()
+		if err != nil {
+			return err
+		}
+		var expected []rule
+		for _, owner := range ListOwners(runtimeDirectory) {
+			mappings := owner.readRecord()
+			isForeign := func(mapping Mapping) bool { return !isHolder(owner.HostInterface, mapping.Container.Addr()) }
+			if IsInterfaceGone(owner.HostInterface) {
+				err = errors.Join(err, owner.removeRecord())
+			} else if !slices.ContainsFunc(mappings, isForeign) {
+				expected = append(expected, buildRules(owner.HostInterface, mappings)...)
+			}
+		}
+		abandoned, missing := selectAbandoned(listed), subtractRules(expected, listed)
+		changed = listMappings(slices.Concat(abandoned, missing))
+		change.deleteRules(abandoned)
+		for _, family := range listFamilies(expected) {
+			change.ensureBaseChains(family)
+		}
+		change.insertRules(missing)
+		return err
+	})
+	if err == nil {
+		deleteUDPFlows(changed)
+	}
+	return err
+}
+
+func selectAbandoned(rules []rule) []rule {
+	isGone := map[string]bool{}
+	return slices.DeleteFunc(slices.Clone(rules), func(listed rule) bool {
+		if _, isKnown := isGone[listed.group]; !isKnown {
+			isGone[listed.group] = IsInterfaceGone(listed.group)
+		}
+		return !isGone[listed.group]
+	})
+}
+
+// IsInterfaceGone reports whether the kernel states that it has no interface called name.
+func IsInterfaceGone(name string) bool {
+	request, err := unix.NewIfreq(name)
+	if err != nil || name == "" {
+		return false
+	}
+	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	return errors.Is(unix.IoctlIfreq(descriptor, unix.SIOCGIFINDEX, request), unix.ENODEV)
+}
+
+// deleteUDPFlows makes the clients of mappings traverse the rules again. A UDP flow otherwise keeps its
+// translation, or the lack of one, for as long as its client sends.
+func deleteUDPFlows(mappings []Mapping) {
+	var endpoints []netip.AddrPort
+	for _, mapping := range mappings {
+		if mapping.Protocol == "udp" {
+			endpoints = append(endpoints, mapping.Host)
+		}
+	}
+	// A failure, as on a kernel without ctnetlink, would fail every retry too.
+	_ = conntrack.DeleteUDPFlows(endpoints)
+}

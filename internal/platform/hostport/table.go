@@ -1,0 +1,182 @@
+package hostport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+)
+
+const (
+	// tableName exists in the families ip and ip6, since NAT in the family inet needs Linux 5.2.
+	tableName = "ringlet_hostports"
+	// mappingChain and masqueradeChain hold the containers' rules, whose comments start with Owner.HostInterface.
+	mappingChain, masqueradeChain = "mappings", "masquerading"
+	// Like portmap's rules, the mappings follow those of kube-proxy, whose priority is -100.
+	destinationNATPriority = -99
+	// sourceNATPriority precedes every rule that could keep the source of a hairpin connection.
+	sourceNATPriority = 98
+)
+
+var (
+	families = []uint8{unix.NFPROTO_IPV4, unix.NFPROTO_IPV6}
+	// loopbackNetwork is the first byte of 127.0.0.0/8.
+	loopbackNetwork = []byte{127}
+)
+
+func getFamily(address netip.Addr) uint8 {
+	if address.Is4() {
+		return unix.NFPROTO_IPV4
+	}
+	return unix.NFPROTO_IPV6
+}
+
+// baseChain is a NAT hook, which only the first packet of a connection traverses.
+type baseChain struct {
+	name     string
+	hook     uint32
+	priority int32
+	rules    []expressions
+}
+
+func buildBaseChains(family uint8) []baseChain {
+	var toHost expressions
+	var guards []expressions
+	if family == unix.NFPROTO_IPV6 {
+		// The kernel routes no packet from ::1 to a container, so a client must get a refusal and try 127.0.0.1.
+		toHost = matchDestination(family, unix.NFT_CMP_NEQ, netip.IPv6Loopback().AsSlice())
+	} else {
+		// route_localnet on the host's end of a pair would otherwise open the host's loopback services to
+		// its container. A neighbor could also reach a port that is published only on 127.0.0.1.
+		const loopbackIndex = 1
+		fromOutside := matchMeta(unix.NFT_META_IIF, unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex))
+		guards = []expressions{
+			slices.Concat(fromOutside, matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), dropPacket()),
+			slices.Concat(fromOutside, matchSource(family, loopbackNetwork), dropPacket()),
+		}
+	}
+	toMappings := slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain))
+	toMasquerading := slices.Concat(matchDestinationNAT(), jumpToChain(masqueradeChain))
+	return []baseChain{
+		{"prerouting", unix.NF_INET_PRE_ROUTING, destinationNATPriority, append(guards, toMappings)},
+		{"output", unix.NF_INET_LOCAL_OUT, destinationNATPriority, []expressions{toMappings}},
+		{"postrouting", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}},
+	}
+}
+
+// buildRules returns the rules of an owner's mappings, in the order of their precedence.
+func buildRules(hostInterface string, mappings []Mapping) (rules []rule) {
+	appendRule := func(address netip.Addr, chain, description string, parts ...expressions) {
+		rules = append(rules, rule{
+			family: getFamily(address), table: tableName, chain: chain,
+			comment: hostInterface + " " + description, expressions: slices.Concat(parts...),
+		})
+	}
+	var addresses []netip.Addr
+	for _, mapping := range mappings {
+		address := mapping.Container.Addr()
+		var toHost expressions
+		if hostAddress := mapping.Host.Addr(); !hostAddress.IsUnspecified() {
+			toHost = matchDestination(getFamily(address), unix.NFT_CMP_EQ, hostAddress.AsSlice())
+		}
+		toPort := matchPort(GetProtocolNumber(mapping.Protocol), mapping.Host.Port())
+		appendRule(address, mappingChain, mapping.String(), toPort, toHost, translateDestination(mapping.Container))
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	// A container would not send its reply through the host to a client with its own or a loopback address.
+	for _, address := range addresses {
+		family := getFamily(address)
+		toContainer := matchDestination(family, unix.NFT_CMP_EQ, address.AsSlice())
+		appendRule(address, masqueradeChain, "hairpin", toContainer, matchSource(family, address.AsSlice()), masqueradeSource())
+		if address.Is4() {
+			appendRule(address, masqueradeChain, "loopback", toContainer, matchSource(family, loopbackNetwork), masqueradeSource())
+		}
+	}
+	return rules
+}
+
+// hasBaseChains is false after an error, which the transaction that adds the chains then reports.
+func (t *transaction) hasBaseChains(family uint8) bool {
+	isActive := false
+	query := newRequest(unix.NFT_MSG_GETTABLE, 0, newPayload(family).AddString(unix.NFTA_TABLE_NAME, tableName))
+	query.Visit = func(reply []byte) {
+		isActive = findInteger(reply[headerBytes:], unix.NFTA_TABLE_FLAGS)&unix.NFT_TABLE_F_DORMANT == 0
+	}
+	if t.socket.Send(query) != nil || !isActive {
+		return false
+	}
+	return !slices.ContainsFunc(buildBaseChains(family), func(expected baseChain) bool {
+		listed, err := t.listChain(family, tableName, expected.name)
+		return err != nil || len(listed) != len(expected.rules)
+	})
+}
+
+// ensureBaseChains keeps the containers' rules, so concurrent transactions may all repeat its changes.
+func (t *transaction) ensureBaseChains(family uint8) {
+	if t.hasBaseChains(family) {
+		return
+	}
+	table := newPayload(family).AddString(unix.NFTA_TABLE_NAME, tableName).Add(unix.NFTA_TABLE_FLAGS, encodeInteger(0))
+	t.appendChange(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table)
+	for _, name := range []string{mappingChain, masqueradeChain} {
+		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, name))
+	}
+	for _, chain := range buildBaseChains(family) {
+		hook := rtnetlink.Attributes{}.Add(unix.NFTA_HOOK_HOOKNUM, encodeInteger(chain.hook)).
+			Add(unix.NFTA_HOOK_PRIORITY, encodeInteger(uint32(chain.priority)))
+		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, chain.name).
+			AddString(unix.NFTA_CHAIN_TYPE, "nat").Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook))
+		// Without a handle, this deletes every rule of the chain.
+		t.appendChange(unix.NFT_MSG_DELRULE, 0, selectChainRules(family, tableName, chain.name))
+		for _, body := range slices.Backward(chain.rules) {
+			t.insertRules([]rule{{family: family, table: tableName, chain: chain.name, expressions: body}})
+		}
+	}
+}
+
+// listOwnRules returns the containers' rules. The group of each is its Owner.HostInterface.
+func (t *transaction) listOwnRules() ([]rule, error) {
+	return t.listCommentedRules(tableName, mappingChain, masqueradeChain)
+}
+
+// listMappings returns the mappings that the comments of Ringlet's own rules describe.
+func listMappings(rules []rule) (mappings []Mapping) {
+	for _, described := range rules {
+		_, description, _ := strings.Cut(described.comment, " ")
+		if mapping, isValid := parseMapping(description); isValid {
+			mappings = append(mappings, mapping)
+		}
+	}
+	return mappings
+}
+
+func selectGroup(rules []rule, group string) []rule {
+	return slices.DeleteFunc(rules, func(listed rule) bool { return listed.group != group })
+}
+
+// subtractRules returns those of expected that listed lacks.
+func subtractRules(expected, listed []rule) []rule {
+	type ruleKey struct {
+		family  uint8
+		comment string
+	}
+	isListed := make(map[ruleKey]bool, len(listed))
+	for _, present := range listed {
+		isListed[ruleKey{present.family, present.comment}] = true
+	}
+	return slices.DeleteFunc(slices.Clone(expected), func(candidate rule) bool {
+		return isListed[ruleKey{candidate.family, candidate.comment}]
+	})
+}
+
+func listFamilies(rules []rule) []uint8 {
+	return slices.DeleteFunc(slices.Clone(families), func(family uint8) bool {
+		return !slices.ContainsFunc(rules, func(candidate rule) bool { return candidate.family == family })
+	})
+}

@@ -1,0 +1,199 @@
+package hostport
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/rtnetlink"
+)
+
+const (
+	// headerBytes is the size of an nfgenmsg.
+	headerBytes = 4
+	// maxAttemptCount limits the repetitions of a transaction that other programs' changes interrupt.
+	maxAttemptCount = 100
+	// closeDelay exceeds a usual RCU grace period.
+	closeDelay = 200 * time.Millisecond
+	// commentKind is NFTNL_UDATA_RULE_COMMENT, the entry of a rule's user data that nft prints.
+	commentKind = 0
+)
+
+// rule is a rule of nftables or of the legacy iptables.
+type rule struct {
+	family                uint8
+	table, chain, comment string
+	// expressions is set in a rule to be added, and the following fields in a listed one.
+	expressions expressions
+	// handle identifies the rule in nftables, and specification in the legacy iptables.
+	handle, specification string
+	// group is equal for the rules of one container in one table.
+	group string
+	// destination is the address of a port mapping, and targetChain the chain of a jump.
+	destination netip.Addr
+	targetChain string
+}
+
+// transaction reads nftables, and collects changes that take effect together.
+type transaction struct {
+	socket      rtnetlink.Socket
+	changes     []rtnetlink.Request
+	hasDeletion bool
+}
+
+// runTransaction commits the changes of prepare. It starts again if another transaction
+// has interrupted a listing, or has changed an object since it was listed.
+func runTransaction(prepare func(*transaction) error) (err error) {
+	for range maxAttemptCount {
+		err = attemptTransaction(prepare)
+		if !errors.Is(err, rtnetlink.ErrInterrupted) && !errors.Is(err, errConflict) {
+			break
+		}
+	}
+	return err
+}
+
+var errConflict = errors.New("another program has changed the rules")
+
+func attemptTransaction(prepare func(*transaction) error) error {
+	socket, err := rtnetlink.OpenProtocol(unix.NETLINK_NETFILTER, make([]byte, rtnetlink.DatagramBytes))
+	// Without a socket, each listing is empty.
+	current := transaction{socket: socket}
+	if err == nil {
+		defer current.closeSocket()
+	} else if !isUnavailable(err) {
+		return err
+	}
+	if prepareErr := prepare(&current); prepareErr != nil || len(current.changes) == 0 {
+		return prepareErr
+	} else if err != nil {
+		return err
+	}
+	return current.commitChanges()
+}
+
+// closeSocket lets the caller go on after a deletion. Until the kernel has freed the deleted
+// rules, which takes an RCU grace period, a close waits and blocks every other transaction.
+func (t *transaction) closeSocket() {
+	if t.hasDeletion {
+		time.AfterFunc(closeDelay, t.socket.Close)
+	} else {
+		t.socket.Close()
+	}
+}
+
+// isUnavailable reports whether err means that the kernel lacks a firewall, or that this process may not use it.
+func isUnavailable(err error) bool {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return slices.Contains([]unix.Errno{
+		unix.EPERM, unix.EACCES, unix.EAFNOSUPPORT, unix.EPROTONOSUPPORT, unix.EOPNOTSUPP, unix.EINVAL,
+	}, errno)
+}
+
+func (t *transaction) commitChanges() error {
+	subsystem := []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES}
+	batch := slices.Concat([]rtnetlink.Request{{Kind: unix.NFNL_MSG_BATCH_BEGIN, Payload: subsystem}}, t.changes,
+		[]rtnetlink.Request{{Kind: unix.NFNL_MSG_BATCH_END, Payload: subsystem}})
+	batchBytes := rtnetlink.DatagramBytes
+	for _, request := range batch {
+		batchBytes += unix.NLMSG_HDRLEN + len(request.Payload)
+	}
+	// A batch is one datagram, and a range of ports exceeds the default limit. Send reports a limit that stays too low.
+	_ = unix.SetsockoptInt(t.socket.Descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, batchBytes)
+	return t.socket.Send(batch...)
+}
+
+func newPayload(family uint8) rtnetlink.Attributes {
+	return rtnetlink.Attributes{family, unix.NFNETLINK_V0, 0, 0}
+}
+
+func newRequest(kind, flags uint16, payload []byte) rtnetlink.Request {
+	return rtnetlink.Request{Kind: unix.NFNL_SUBSYS_NFTABLES<<8 | kind, Flags: flags, Payload: payload}
+}
+
+func (t *transaction) appendChange(kind, flags uint16, payload []byte) {
+	change := newRequest(kind, flags, payload)
+	if kind == unix.NFT_MSG_DELRULE || kind == unix.NFT_MSG_DELCHAIN {
+		t.hasDeletion = true
+		change.HandleError = func(err error) error {
+			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EBUSY) {
+				return errConflict
+			}
+			return err
+		}
+	}
+	t.changes = append(t.changes, change)
+}
+
+func describeChain(family uint8, table, chain string) rtnetlink.Attributes {
+	return newPayload(family).AddString(unix.NFTA_CHAIN_TABLE, table).AddString(unix.NFTA_CHAIN_NAME, chain)
+}
+
+func selectChainRules(family uint8, table, chain string) rtnetlink.Attributes {
+	return newPayload(family).AddString(unix.NFTA_RULE_TABLE, table).AddString(unix.NFTA_RULE_CHAIN, chain)
+}
+
+// insertRules puts rules, in their order, before the others of their chains.
+func (t *transaction) insertRules(rules []rule) {
+	for _, added := range slices.Backward(rules) {
+		payload := selectChainRules(added.family, added.table, added.chain).
+			Add(unix.NLA_F_NESTED|unix.NFTA_RULE_EXPRESSIONS, added.expressions)
+		if comment := added.comment + "\x00"; added.comment != "" {
+			payload = payload.Add(unix.NFTA_RULE_USERDATA, append([]byte{commentKind, byte(len(comment))}, comment...))
+		}
+		t.appendChange(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE, payload)
+	}
+}
+
+// deleteRules deletes listed rules, and the chain to which one of them jumps. That chain must then be empty.
+func (t *transaction) deleteRules(rules []rule) {
+	for _, deleted := range rules {
+		t.appendChange(unix.NFT_MSG_DELRULE, 0,
+			selectChainRules(deleted.family, deleted.table, deleted.chain).Add(unix.NFTA_RULE_HANDLE, []byte(deleted.handle)))
+	}
+	for _, jump := range selectOneJumpPerChain(rules) {
+		t.appendChange(unix.NFT_MSG_DELCHAIN, unix.NLM_F_NONREC, describeChain(jump.family, jump.table, jump.targetChain))
+	}
+}
+
+// listChain returns nothing if the chain does not exist.
+func (t *transaction) listChain(family uint8, table, chain string) (rules []rule, _ error) {
+	query := newRequest(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, selectChainRules(family, table, chain))
+	query.Visit = func(reply []byte) {
+		attributes := rtnetlink.Attributes(reply[headerBytes:])
+		listed := rule{family: family, table: table, chain: chain, handle: string(attributes.Find(unix.NFTA_RULE_HANDLE))}
+		if userData := attributes.Find(unix.NFTA_RULE_USERDATA); len(userData) > 2 && userData[0] == commentKind {
+			listed.comment = unix.ByteSliceToString(userData[2:])
+		}
+		listed.destination, listed.targetChain = decodeAction(family, attributes.Find(unix.NFTA_RULE_EXPRESSIONS))
+		rules = append(rules, listed)
+	}
+	if t.socket.Descriptor < 0 {
+		return nil, nil
+	}
+	if err := t.socket.Send(query); err != nil && !isUnavailable(err) {
+		return nil, err
+	}
+	return rules, nil
+}
+
+// listCommentedRules returns the rules of chains in both families. The group of each is the first word of its comment.
+func (t *transaction) listCommentedRules(table string, chains ...string) (rules []rule, _ error) {
+	for _, family := range families {
+		for _, chain := range chains {
+			listed, err := t.listChain(family, table, chain)
+			if err != nil {
+				return nil, err
+			}
+			for _, commented := range listed {
+				commented.group, _, _ = strings.Cut(commented.comment, " ")
+				rules = append(rules, commented)
+			}
+		}
+	}
+	return rules, nil
+}
