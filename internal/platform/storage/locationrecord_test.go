@@ -298,3 +298,13 @@ func TestPowerLossDuringAMoveLeavesOneCopyInUse(t *testing.T) {
 	acknowledgedCount++
 	require.NoError(t, checkPowerLoss("", ""))
 }
+
+// A command without the daemon's --key-file has another location directory, which must get no record.
+func TestCommandsCreateNoLocationRecord(t *testing.T) {
+	host := startHost(t)
+	host.moveToOtherMachine()
+	host.options.LocationDirectory += "-other"
+	require.NoError(t, host.adoptState())
+	require.NoError(t, Reset(host.options))
+	require.NoDirExists(t, host.options.LocationDirectory)
+}

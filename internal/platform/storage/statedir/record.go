@@ -95,7 +95,10 @@ func (d *Directories) RecordCopy(marker Marker, sequence uint64, isAdopted bool)
 	if isAdopted {
 		record = record.MarkAdopted(sequence)
 	}
-	d.saveRecord(record)
+	// Only the daemon creates the record, because a command may have been given other settings.
+	if !isAdopted || d.record.saved != (provenance.Record{}) {
+		d.saveRecord(record)
+	}
 	if err = d.removeLegacyRecords(record); err != nil && !isAdopted {
 		d.Logger.Warn("cannot remove an outdated mount record; delete it", "error", err)
 		return nil
