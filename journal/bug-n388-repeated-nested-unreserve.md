@@ -1,4 +1,4 @@
-# N388: a repeated `unreserve` of a nested reservation fails (partly open)
+# N388: a repeated `unreserve` of a nested reservation fails
 
 **Found by.** A model that acted as a tester, on real daemons.
 
@@ -6,10 +6,10 @@
 
 **Cause.** The command marks its change as nested only while the plan has that reservation, which the fix of [N187](bug-n187-shared-gateway.md) introduced. Afterwards the /32 is an ordinary part of the wider reservation, and a part cannot be unreserved.
 
-**Fix.** A daemon remembers each nested reservation that its own commands have named, and accepts that /32 again. Accepting every such /32 would report success to an operator who tries to take an address out of a static reservation.
+**First fix.** A daemon remembered the nested reservations that its own commands had named. The repetition still failed on another host, or after a restart. Accepting every such /32 would report success to an operator who tries to take an address out of a static reservation.
 
-**What remains, and why.** The repetition still fails on another host, or after a restart of the daemon. A host that has seen only the latest plan has the same inputs as if the /32 had never been reserved, and must then refuse. A complete fix needs a record of ended reservations in the plan, which is a change of its format and was not built.
+**Fix.** From cluster version 5, the plan lists each ended nested reservation, for as long as a static one covers it. The daemon's memory is deleted.
 
-**Tests.** `TestUnreserveOfANestedReservationIsIdempotent`. `TestUnreserveOfANestedReservationIsIdempotentOnAnotherHost` is expected to fail.
+**Tests.** `TestUnreserveOfANestedReservationIsIdempotent`, `TestUnreserveOfANestedReservationIsIdempotentOnAnotherHost` and `TestPlanOfClusterVersion4ListsNoEndedReservation`.
 
-**Cost.** None.
+**Cost.** An ended reservation counts toward the limit of 4,096. At cluster version 4 the repetition now fails on every host, and changes nothing.

@@ -37,7 +37,7 @@ func newScanFixture(t *testing.T, kind allocator.Kind, namespace allocator.Names
 	f.runtimes.gcStore = gc.NewLocalStore(runtimetest.NewHost(t), 1, logger)
 	f.runOnLoop(func() {
 		scanner := func(_ allocator.ScanTicket, done func(gate.Scan)) { done(f.scan) }
-		f.node.Gate = gate.New(&env.Environment{Loop: loop, Logger: logger, Counters: env.Counters{}}, local, scanner, gate.Host{HasImported: func() bool { return false }, IsImporting: func() bool { return false }})
+		f.node.Gate = gate.New(&env.Environment{Loop: loop, Logger: logger, Counters: env.Counters{}}, local, scanner, gate.Host{IsImporting: func() bool { return false }})
 		local.SetMode(allocator.Open)
 		local.Adopt(block.NewSpan(2, 3))
 		f.node.Gate.Start()

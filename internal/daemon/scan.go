@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -71,6 +72,9 @@ func (i *instance) describeFinding(finding gate.Finding) api.Mismatch {
 	}
 	if finding.ClaimErr != nil {
 		message += fmt.Sprintf("; this host cannot claim it: %v", finding.ClaimErr)
+	}
+	if holder, isHeld := errors.AsType[*allocator.RemoteHolderError](finding.ClaimErr); isHeld && holder.IsHostInterface() {
+		message += fmt.Sprintf("; if hosts share it, run `ringlet reserve --shared %s`", i.node.Allocator.Plan().ToAddress(finding.Offset))
 	}
 	return api.Mismatch{Address: i.node.Allocator.Plan().ToAddress(finding.Offset), Message: message}
 }

@@ -14,8 +14,11 @@ func TestSharedGatewayIsReservedUntilNoInterfaceHasIt(t *testing.T) {
 		remote, local := startTwoHosts(t)
 		waitForSuccess(t, remote.formatCommand("allocate", "interface/"+address, "--address", address)...)
 		runCommand(t, "ip", "address", "add", address, "dev", "lo")
-		waitForSuccess(t, local.formatCommand("check")...)
-		waitUntil(t, "the address is reserved", func() bool { return strings.Contains(remote.runRinglet("reservations"), address+"/32") })
+		waitUntil(t, "check advises a reservation", func() bool {
+			return strings.Contains(local.failRinglet("check"), "ringlet reserve --shared "+address)
+		})
+		require.Contains(t, local.failRinglet("reserve", "--shared", "10.32.0.4/31"), "has several addresses")
+		local.runRinglet("reserve", "--shared", address)
 		waitForSuccess(t, local.formatCommand("check")...)
 		remote.runRinglet("release", "interface/"+address)
 		require.Regexp(t, `"static": ?true`, remote.runRinglet("reservations", "--json"))

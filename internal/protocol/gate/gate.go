@@ -7,6 +7,7 @@ package gate
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -28,8 +29,6 @@ const (
 	slowScanTime = 250 * time.Millisecond
 	// teardownPollInterval separates the scans of AwaitTeardown.
 	teardownPollInterval = 10 * time.Millisecond
-	// sharedClaimInterval is the least time between two claims of an address that hosts share.
-	sharedClaimInterval = 10 * time.Second
 	// maxPendingClaimCount limits the claims of configured addresses that run at once.
 	maxPendingClaimCount = 1024
 )
@@ -72,8 +71,6 @@ type Host struct {
 	Claim func(offset block.Offset, done func(error))
 	// IsImporting reports whether the cluster accepts only claims.
 	IsImporting func() bool
-	// HasImported reports whether the cluster has finished an import.
-	HasImported func() bool
 }
 
 // Gate runs one scan at a time. It may be used only on the event loop.
@@ -102,14 +99,9 @@ type Gate struct {
 	claimErrors  map[block.Offset]error
 	isClaiming   map[block.Offset]bool
 	claimWaiters []func()
-	// sharedSince holds the time of the latest claim of each address that hosts share.
-	sharedSince       map[block.Offset]time.Duration
-	hasPresumedShared bool
-	// confirmedShared holds the offsets that an owner has confirmed as shared. Below cluster version 4, a container
-	// can get one later. That is a finding, but the reservation protects the offset as well as before.
-	confirmedShared block.Set
-	delayedCommands []func()
-	subscribers     []func()
+	// nextSharedClaimAt is the earliest time of the next claims of the addresses that hosts share.
+	nextSharedClaimAt time.Duration
+	subscribers       []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.
@@ -120,7 +112,6 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
 		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
-		sharedSince: map[block.Offset]time.Duration{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
 	local.EnableGate(g.requestScan)
@@ -212,7 +203,6 @@ func (g *Gate) beginScan() {
 	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
 		g.scannedAt, g.scannedSize = beganAt, planSize
-		g.updateShared()
 		configured := g.selectConfigured(scan)
 		g.addStarting(configured)
 		configured.AddMany(scan.Attached)
@@ -223,7 +213,9 @@ func (g *Gate) beginScan() {
 		g.restUntil = now + min(g.latestDuration, slowScanTime)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
 		g.claimConfigured()
-		g.notifyCommands(ticket.Commands)
+		for _, callback := range ticket.Commands {
+			g.environment.Post(callback)
+		}
 		for _, subscriber := range g.subscribers {
 			subscriber()
 		}
@@ -260,18 +252,25 @@ func (g *Gate) claimConfigured() {
 		return
 	}
 	maps.DeleteFunc(g.claimErrors, func(offset block.Offset, _ error) bool { return g.latest.Configured[offset] == nil })
+	claimsShared := g.environment.Now() >= g.nextSharedClaimAt
+	if claimsShared {
+		g.nextSharedClaimAt = g.environment.Now() + sharedClaimInterval
+	}
 	for _, entry := range g.gated {
 		offset := entry.Offset
-		isDue := entry.IsConfigured && (!g.isShared(offset) || g.environment.Now()-g.sharedSince[offset] >= sharedClaimInterval)
+		isDue := entry.IsConfigured && (claimsShared || !g.isShared(offset))
 		if !isDue || g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
 			continue
 		}
 		g.isClaiming[offset] = true
 		g.host.Claim(offset, func(err error) {
-			g.recordClaim(offset, err)
+			if errors.Is(err, allocator.ErrGated) {
+				g.environment.Counters.Increment("gate.addresses_claimed")
+			} else if err != nil {
+				g.claimErrors[offset] = err
+			}
 			delete(g.isClaiming, offset)
 			g.notifyClaimWaiters()
-			g.resumeCommands()
 		})
 	}
 }

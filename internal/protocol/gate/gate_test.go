@@ -42,7 +42,7 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f := &fixture{}
 	environment := &env.Environment{Loop: clock.NewLoop(&f.scheduler, 1, func() {}), Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{}}
-	f.Gate = New(environment, allocator.New(addresses, 0, environment.Loop, f), f.startScan, Host{Claim: f.refuseClaim, IsImporting: func() bool { return false }, HasImported: func() bool { return false }})
+	f.Gate = New(environment, allocator.New(addresses, 0, environment.Loop, f), f.startScan, Host{Claim: f.refuseClaim, IsImporting: func() bool { return false }})
 	f.local.SetMode(allocator.Open)
 	f.local.Adopt(block.NewSpan(ownedOffset, ownedOffset+1))
 	f.Start()

@@ -5,8 +5,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -18,43 +16,14 @@ func (n *Node) startGate() {
 	n.Allocator.SetPassSync(func(sequence uint64) {
 		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
 	})
-	n.followSharedOwners()
-	n.sharedReserver.startReserver(n)
 	n.Gate.Start()
 	n.releaseVersion1Holds()
-}
-
-// followSharedOwners repeats the claim of a shared address whenever its owner changes.
-func (n *Node) followSharedOwners() {
-	owners := map[block.Offset]hostid.Node{}
-	hasNewOwner := func(offset block.Offset) bool {
-		previous := owners[offset]
-		owners[offset] = n.Replica.Ring().Lookup(offset).Owner.Node
-		return owners[offset] != previous
-	}
-	n.Replica.Subscribe(func(change replica.Change) {
-		if len(change.Changed) > 0 {
-			n.Gate.RepeatSharedClaims(func(offset block.Offset) bool { return offset < n.Replica.Plan().Size() && hasNewOwner(offset) })
-		}
-	})
-}
-
-// listProtectedAfterLeave returns the shared offsets that need no gate on this host. Without IsShared, a reservation
-// lets a request name the address, and may be that of a virtual IP which no other host would claim back.
-func (n *Node) listProtectedAfterLeave() *block.Set {
-	offsets := n.Gate.ListSharedOffsets()
-	for _, offset := range offsets.ToArray() {
-		if reservation, _ := n.Allocator.Plan().LookupReservation(offset); !reservation.IsShared && n.Allocator.CountOwned(block.NewSpan(offset, offset+1)) > 0 {
-			offsets.Remove(offset)
-		}
-	}
-	return offsets
 }
 
 // drainSpace gives all of the host's space away, including the shared addresses, which are gated.
 func (n *Node) drainSpace(done func(error)) {
 	owned := block.NewSet()
-	for _, offset := range n.listProtectedAfterLeave().ToArray() {
+	for _, offset := range n.Gate.ListSharedOffsets().ToArray() {
 		if n.Allocator.CountOwned(block.NewSpan(offset, offset+1)) > 0 {
 			owned.Add(offset)
 		}
@@ -82,7 +51,6 @@ func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 				n.Allocator.ReleaseIfUnchanged(id, allocation.Revision)
 			}
 			done(err)
-			n.sharedReserver.recordClaim(offset, err)
 		},
 	})
 }

@@ -148,7 +148,7 @@ func (n *Node) Leave(done func(error)) {
 		done(err)
 		return
 	}
-	if count := n.Allocator.CloseIfEmpty(n.listProtectedAfterLeave()); count > 0 {
+	if count := n.Allocator.CloseIfEmpty(n.Gate.ListSharedOffsets()); count > 0 {
 		done(fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count))
 		return
 	}

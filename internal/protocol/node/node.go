@@ -116,7 +116,6 @@ type Node struct {
 	incarnation uint64
 	published   publishedState
 	lifecycle
-	sharedReserver sharedReserver
 }
 
 // New returns a node with empty state that is idle until Start.
@@ -125,7 +124,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	urgent := *environment
 	urgent.Loop = cmp.Or(config.UrgentLoop, environment.Loop)
 	n.Allocator = allocator.New(config.Block, config.ReuseDelay, environment.Loop, environment.Log.Appender())
-	n.Gate = gate.New(&urgent, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }, HasImported: func() bool { return n.Replica.HasImported() }})
+	n.Gate = gate.New(&urgent, n.Allocator, config.Scanner, gate.Host{Claim: n.claimConfigured, IsImporting: func() bool { return n.Replica.IsImporting() }})
 	n.Replica = replica.New(config.Block, environment.Log)
 	n.Replica.SetIncarnation(max(ring.FirstIncarnation+1, uint32(n.incarnation>>32)))
 	n.Overlay = overlay.New(environment, transport, n.Replica, config.Seeds)

@@ -7,7 +7,7 @@ var planningTests = Test{"internal/protocol/planning", "."}
 // planMutations remove the rules of the address plan.
 var planMutations = []Mutation{
 	removeTestedRule("leave-frees-virtual-ip", Test{"internal/testing/simulator/scenario", "TestHostCannotLeaveWithAReservedVirtualIP"},
-		Edit{"protocol/node/gate.go", "!reservation.IsShared &&", "!reservation.IsStatic &&"}),
+		Edit{"protocol/gate/hostaddresses.go", "return reservation.IsShared", "return reservation.IsStatic"}),
 	removeTestedRule("request-gets-shared-gateway", Test{"internal/testing/simulator/scenario", "TestRequestForASharedGateway"},
 		Edit{"core/hold/rules.go", "TierNever, NamedUnlessStatic", "TierNever, NamedAlways"}),
 	removeTestedRule("unreserve-frees-shared-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve"},
@@ -26,6 +26,12 @@ var planMutations = []Mutation{
 		Edit{"core/block/plan.go", "offset); isNested {", "offset); false && isNested {"}),
 	removeTestedRule("import-finishes-without-gateway", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFinishAfter"},
 		Edit{"protocol/command/import.go", "len(missing) == 0", "true"}),
+	removeTestedRule("import-reserves-no-gateway", Test{"internal/testing/simulator/scenario", "TestSharedGatewayStaysUnusedIfItsOwnerIsLost"},
+		Edit{"protocol/command/import.go", "shared.IsEmpty() {", "true {"}),
+	removeTestedRule("import-ignores-failed-reservation", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFinishUntil"},
+		Edit{"protocol/command/import.go", "err != nil && !c.IsForced", "false"}),
+	removeTestedRule("import-ignores-unreadable-interfaces", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFinishWhile"},
+		Edit{"protocol/audit/report.go", "if kernel.Err != nil {", "if false {"}),
 	removeTestedRule("import-finishes-without-scan", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFreeTheGateway"},
 		Edit{"protocol/command/import.go", "r.checkScansComplete(inspections); err != nil {\n\t\treturn err", "r.checkScansComplete(inspections); err != nil {\n\t\treturn nil"}),
 	removeGuard("recovery-trusts-restricted-scan", "command/recover.go", "case len(restricted) > 0:", "case false:"),
