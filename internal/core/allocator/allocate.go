@@ -24,6 +24,10 @@ type Request struct {
 	Allowed *block.Set
 	// AcceptsPinned lets an ordinary request use every tier, because no reachable host has another address.
 	AcceptsPinned bool
+	// Name and Network are the container's attributes. An ordinary request prefers its address of an earlier boot.
+	Name, Network string
+	// AwaitsFormer permits a *FormerAddressError.
+	AwaitsFormer bool
 }
 
 // Allocate returns the allocation of request.ID, and creates one if it has none.
@@ -61,8 +65,8 @@ func (a *Allocator) selectOffset(request Request) (block.Offset, error) {
 	case a.quarantined.AwaitsFirstScan():
 		return 0, errUnscanned
 	}
-	if offset, isFound := a.selectFree(request); isFound {
-		return offset, nil
+	if offset, isFound, err := a.selectFormerOrFree(request); isFound || err != nil {
+		return offset, err
 	}
 	if request.Allowed == nil {
 		a.quarantined.RequestScanForShortage()
@@ -133,6 +137,7 @@ func (a *Allocator) applyAssign(id string, offset block.Offset) *Allocation {
 	allocation.Kind = container.GetDefaultKind(id)
 	a.byID[id], a.byOffset[offset] = allocation, allocation
 	a.quarantined.RecordAllocation(offset)
+	a.formers.removeOffset(offset)
 	a.holds.AddHold(hold.Allocated, offset)
 	a.markRequested(allocation)
 	allocation.FirstRevision = allocation.Revision

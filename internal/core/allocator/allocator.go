@@ -89,6 +89,7 @@ type Allocator struct {
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.
 	awaitsGrants bool
 	packing      packing
+	formers      formerHolders
 
 	lastSequence uint64
 	buffer       []byte

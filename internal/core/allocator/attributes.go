@@ -44,6 +44,7 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 		return allocation
 	}
 	attributes.Name = cmp.Or(attributes.Name, existing.Name)
+	attributes.Network = cmp.Or(attributes.Network, existing.Network)
 	isLaterImport := existing.Kind == container.KindPlain && attributes.Kind.IsImported()
 	if setsKind := allocation.IsNew || isLaterImport; !setsKind || attributes.Kind == 0 {
 		attributes.Kind = existing.Kind

@@ -79,6 +79,8 @@ type Snapshot struct {
 	released []block.Offset
 	// releases holds those of released whose former holder may still have the address.
 	releases []quarantine.Release
+	// formers holds the released allocations whose container may return after a boot.
+	formers []quarantine.Release
 }
 
 // CaptureSnapshot copies the allocator's state. It calls markCut while no
@@ -99,7 +101,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 		boot: a.boot, changes: a.changes, owned: slices.Collect(a.holds.GetOwned().Spans()),
 		allocations: a.copyAllocations(), pinned: a.holds.GetHeld(hold.Pinned).ToArray(),
 		released: slices.Concat(delayed, deferred, a.holds.GetFree(hold.TierPinned).ToArray(), quarantined),
-		releases: releases, requested: requested,
+		releases: releases, formers: a.captureFormers(releases), requested: requested,
 	}
 }
 
@@ -113,15 +115,15 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	for _, span := range s.owned {
 		emit(entryAdopt, encodeSpan(buffer, span))
 	}
+	// The second release of each leaves the quarantine no holder to look for.
+	emitReleases(emit, buffer, s.formers)
+	for _, former := range s.formers {
+		emit(entryRelease, encodeOffset(buffer, former.Offset))
+	}
 	for _, offset := range s.released {
 		emit(entryRelease, encodeOffset(buffer, offset))
 	}
-	slices.SortFunc(s.releases, func(left, right quarantine.Release) int { return cmp.Compare(left.Offset, right.Offset) })
-	for _, release := range s.releases {
-		emit(entryAssign, encodeAssignment(buffer, release.ID, release.Offset))
-		emit(entryAttributes, encodeAttributes(buffer, &Allocation{Offset: release.Offset, Attributes: release.Attributes, Boot: release.Boot}))
-		emit(entryRelease, encodeOffset(buffer, release.Offset))
-	}
+	emitReleases(emit, buffer, s.releases)
 	sortByOffset(s.allocations)
 	for _, allocation := range s.allocations {
 		emit(entryAssign, encodeAssignment(buffer, allocation.ID, allocation.Offset))
@@ -141,5 +143,15 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 	// It is last, so that the replay counts none of the entries above.
 	if s.changes.count > 0 {
 		emit(entryChangeCount, s.changes.encodeEntry(buffer))
+	}
+}
+
+// emitReleases emits each of releases with its holder.
+func emitReleases(emit env.Emit, buffer []byte, releases []quarantine.Release) {
+	slices.SortFunc(releases, func(left, right quarantine.Release) int { return cmp.Compare(left.Offset, right.Offset) })
+	for _, release := range releases {
+		emit(entryAssign, encodeAssignment(buffer, release.ID, release.Offset))
+		emit(entryAttributes, encodeAttributes(buffer, &Allocation{Offset: release.Offset, Attributes: release.Attributes, Boot: release.Boot}))
+		emit(entryRelease, encodeOffset(buffer, release.Offset))
 	}
 }

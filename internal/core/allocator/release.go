@@ -77,6 +77,7 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 		release.ID, release.Boot, release.Attributes = allocation.ID, allocation.Boot, allocation.Attributes
 		delete(a.byID, allocation.ID)
 		delete(a.byOffset, offset)
+		a.formers.addRelease(allocation, a.loop.Now())
 	}
 	a.quarantined.AddRelease(release)
 	a.holds.RemoveHold(hold.Allocated, offset)

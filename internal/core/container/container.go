@@ -33,4 +33,6 @@ type Attributes struct {
 	ConfigurationTimeout time.Duration `cbor:"9,keyasint,omitempty"`
 	// Uptime is the machine's at the first request for a CNI allocation in its Boot.
 	Uptime time.Duration `cbor:"10,keyasint,omitempty"`
+	// Network, if not empty, is the Docker pool in which Name identifies the container.
+	Network string `cbor:"16,keyasint,omitempty"`
 }

@@ -50,7 +50,7 @@ type allocationCall struct {
 	// number orders the call among all requests.
 	number uint64
 	callDeadlines
-	hasWaited, hasScanned bool
+	hasWaited, hasScanned, hasAwaitedFormer bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
 	isReattaching bool
 	done          func(Result, error)
@@ -65,7 +65,7 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 
 func (c *allocationCall) buildRequest() allocator.Request {
 	return allocator.Request{
-		ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed,
+		ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Name: c.Name, Network: c.Network,
 		IsStatic: c.isStatic(), IsConfigured: c.IsConfigured || c.isReattaching,
 	}
 }
@@ -80,11 +80,13 @@ func (c *allocationCall) assignAddress(err error) {
 		err = ErrDisconnected
 	default:
 		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
-			allocation, err = c.path.node.Allocator.Allocate(c.buildRequest())
+			request := c.buildRequest()
+			request.AwaitsFormer = !c.hasAwaitedFormer
+			allocation, err = c.path.node.Allocator.Allocate(request)
 			return err
 		})
 	}
-	if c.retryAfterReplacement(err) || c.retryAfterScan(err) {
+	if c.retryAfterFormerScan(err) || c.retryAfterReplacement(err) || c.retryAfterScan(err) {
 		return
 	}
 	if node.NeedsEnqueue(err) {
