@@ -17,6 +17,11 @@ A model acting as a tester found it. The remaining addresses were allocated to t
 
 A network also no longer counts if it lists fewer auxiliary addresses than the pool has requested. `TestDockerNetworkFromAConfigurationReservesOnlyItsAuxiliaryAddress` checks that Docker lists them even with `--config-from`.
 
-**Still open.** The stalled network can appear in the list during the later creation, at a moment when that has requested exactly the stalled one's auxiliary addresses. The expected failure is `TestCreationReservesItsAuxiliaryAddressAfterAStalledOneIsListed`.
+**Third fix.** The stalled network could appear in the list during a later creation, at a moment when that had requested exactly the stalled one's auxiliary addresses. The driver then sees the same calls and list as after a failed creation without `ReleasePool`, a successful retry, and a container with `--ip`.
 
-The driver then sees the same calls and the same list as after a first creation that failed without `ReleasePool`, a successful retry, and a container with `--ip`. By Docker's source, a wrong auxiliary address is such a failure. A reservation would give that container a reserved address. A refusal would fail a valid start after an ordinary mistake, which is far more frequent than this race.
+- Docker passes `com.docker.network.endpoint.name` with every request of an endpoint, and no option with an auxiliary address. The source of 28.5.2 lacks that, and that of API version 1.52, which is Docker 29, has it. On such an engine the option decides, and creations do not wait for each other. The engine's version is read at each such request. Putting it in the pool ID was rejected: after a downgrade, every `--ip` would count as auxiliary, and two containers could get one address.
+- On an older engine, a creation now also counts the stalled ones before it, and an ambiguous request is refused once. That alone would refuse a valid `docker run --ip` after an ordinary mistake, so the request passes if Docker lists a container with that static address. That list needs no lock of the starting container.
+
+**Tests.** `TestCreationReservesItsAuxiliaryAddressAfterAStalledOneIsListed`, which was the expected failure, `TestOlderEngineGetsNoUnreservedAuxiliaryAddressAfterAStalledCreation`, `TestEngineThatStopsNamingEndpointsGetsNoReservedAddress`, and `TestDockerStaticAddressWorksAfterAFailedCreation` with dockerd 20.10. The tests of auxiliary addresses also passed with a dockerd built from `github.com/moby/moby/v2` at `v2.0.0-beta.14`, which CI does not run.
+
+**What remains.** Before Docker 29, a third creation that begins while the stalled network is listed and the second is not ends the second too early. Its remaining auxiliary addresses are then allocated to that network alone, so they stay unique while it exists.

@@ -54,7 +54,8 @@ func TestAuxiliaryAddressStaysReservedAfterAnInterruptedUnreserve(t *testing.T) 
 
 func TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "N342", checkReservedAfterInterruptedUnreserve(t, 8*planning.ChangeTimeout))
+	knownbug.ExpectFailure(t, "N342", checkReservedAfterInterruptedUnreserve(t, 8*planning.ChangeTimeout),
+		"the interrupted unreserve has ended the later reservation")
 }
 
 func TestOnlyOneNetworkWaitsForVotersThatDoNotAnswer(t *testing.T) {
@@ -86,5 +87,5 @@ func TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused(t *testing.T) 
 	if hosts[0].Daemon.RequestAuxiliaryAddress(address) == nil {
 		violation = fmt.Errorf("the auxiliary address %s was accepted, although a container has it", address)
 	}
-	knownbug.ExpectFailure(t, "N414", violation)
+	knownbug.ExpectFailure(t, "N414", violation, "was accepted, although a container has it")
 }

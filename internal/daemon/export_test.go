@@ -67,8 +67,7 @@ func (d *Daemon) RunFenceHook() {
 
 // ReserveAuxiliaryAddress is the part of an --aux-address request that follows its lookup.
 func (d *Daemon) ReserveAuxiliaryAddress(address netip.Addr) error {
-	i := d.current.Load()
-	return dockerHost{i.requests, i}.reserveUnlessHeld(netip.PrefixFrom(address, address.BitLen()), address)
+	return d.current.Load().runtimes.dockerHost.ReserveUnlessHeld(netip.PrefixFrom(address, address.BitLen()), address)
 }
 
 // IsReserved reports whether the host's plan has a reservation of address that is not static.
@@ -80,8 +79,7 @@ func (d *Daemon) IsReserved(address netip.Addr) bool {
 
 // RequestAuxiliaryAddress is the daemon's whole part of an --aux-address request.
 func (d *Daemon) RequestAuxiliaryAddress(address netip.Addr) error {
-	i := d.current.Load()
-	return dockerHost{i.requests, i}.ReserveAddress(address, true)
+	return d.current.Load().runtimes.dockerHost.ReserveAddress(address, true)
 }
 
 // InterruptUnreserve sends one proposal to unreserve prefix, and cancels the request as a disconnected caller does.

@@ -2,12 +2,7 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"path/filepath"
-	"strings"
-	"sync"
-	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
@@ -15,22 +10,8 @@ import (
 	"ringlet/internal/runtime/gc"
 )
 
-const (
-	minGCInterval = time.Second
-	// dockerStartTime is how long Docker usually takes to configure an address.
-	dockerStartTime = time.Second
-	// claimedLeakTimeout limits the delay of the answer to another host's claim of an allocated address.
-	claimedLeakTimeout = 400 * time.Millisecond
-)
-
 // GCConfig configures periodic garbage collection.
-type GCConfig struct {
-	// Runtime is "cri", "docker", "podman", "none" or "auto". Empty means "auto".
-	Runtime          string
-	SocketPath       string
-	Networks         []string
-	Interval, MinAge time.Duration
-}
+type GCConfig = gc.Settings
 
 // startGC looks for the runtimes' sockets in the parent of the runtime directory, which is /run by default.
 func (i *instance) startGC() error {
@@ -38,7 +19,7 @@ func (i *instance) startGC() error {
 	if err != nil {
 		return err
 	}
-	config, err := i.config.Runtimes.GC.buildCollectorConfig()
+	config, err := i.config.Runtimes.GC.BuildCollectorConfig()
 	if err != nil {
 		return err
 	}
@@ -48,65 +29,12 @@ func (i *instance) startGC() error {
 	i.runtimes.collector.Store(collector)
 	// Prometheus sees the first failure only if the counter starts at zero.
 	i.loop.Post(func() { i.environment.Counters["gc.failed"] = 0 })
-	i.loop.Post(func() { i.node.Claims.SetLeakRelease(i.releaseClaimedLeaks) })
-	i.goroutines.Go(func() {
-		for i.awaitCollection(min(config.Interval, gc.ObservationInterval)) {
-			i.recordCollection(collector.CollectIfDue(i.lifetime))
-		}
-	})
+	releaseLeaks := func(offsets []block.Offset, done func()) {
+		i.goroutines.Go(func() { collector.ReleaseClaimedLeaks(i.lifetime, offsets, func() { i.loop.Post(done) }) })
+	}
+	i.loop.Post(func() { i.node.Claims.SetLeakRelease(releaseLeaks) })
+	i.goroutines.Go(func() { collector.Run(i.lifetime, i.recordCollection) })
 	return nil
-}
-
-// releaseClaimedLeaks lets a container of another host take the static address of one that is gone.
-func (i *instance) releaseClaimedLeaks(offsets []block.Offset, done func()) {
-	ctx, cancel := context.WithTimeout(i.lifetime, claimedLeakTimeout)
-	context.AfterFunc(ctx, func() { i.loop.Post(done) })
-	i.goroutines.Go(func() {
-		defer cancel()
-		var releases sync.WaitGroup
-		for _, offset := range offsets {
-			releases.Go(func() { i.runtimes.collector.Load().ReleaseIfGone(ctx, offset, allocator.KindPlain) })
-		}
-		releases.Wait()
-	})
-}
-
-func (c GCConfig) buildCollectorConfig() (config gc.CollectorConfig, err error) {
-	runtime := strings.ToLower(c.Runtime)
-	config = gc.CollectorConfig{Interval: c.Interval, MinAge: c.MinAge, IsDryRun: runtime == "none"}
-	switch {
-	case (runtime == "" || runtime == "auto") && (c.SocketPath != "" || len(c.Networks) > 0):
-		err = errors.New("--gc-socket and --gc-network require --gc-runtime cri, docker or podman")
-	case (runtime == "" || config.IsDryRun) && c.Interval == 0:
-		// The zero GCConfig selects the defaults.
-		config.Interval, config.MinAge = gc.DefaultInterval, gc.DefaultMinAge
-	case c.Interval < minGCInterval:
-		err = fmt.Errorf("--gc-interval is %s, expected at least %s", c.Interval, minGCInterval)
-	case c.MinAge < 0:
-		err = fmt.Errorf("--gc-min-age %s is negative", c.MinAge)
-	case runtime != "" && runtime != "auto" && !config.IsDryRun:
-		if config.Named, err = gc.NewRuntimeSource(runtime, c.SocketPath, c.Networks); err != nil {
-			err = fmt.Errorf("--gc-runtime and --gc-network: %w", err)
-		}
-	}
-	return config, err
-}
-
-// awaitCollection returns false once the instance stops. It returns early after a Docker
-// allocation, whose namespace only a scan can tell.
-func (i *instance) awaitCollection(interval time.Duration) bool {
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
-	for dockerAllocated := i.runtimes.dockerAllocated; ; dockerAllocated = nil {
-		select {
-		case <-i.lifetime.Done():
-			return false
-		case <-timer.C:
-			return true
-		case <-dockerAllocated:
-			timer.Reset(dockerStartTime)
-		}
-	}
 }
 
 func (i *instance) recordCollection(released []gc.Candidate, err error) {

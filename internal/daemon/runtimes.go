@@ -20,6 +20,7 @@ import (
 	"ringlet/internal/runtime/cleanup"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
+	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
 )
@@ -40,10 +41,8 @@ type runtimes struct {
 	gcStore    *gc.LocalStore
 	stopDocker func()
 	// collector is nil until startRuntimes, while peers can already ask for a report.
-	collector       atomic.Pointer[gc.Collector]
-	dockerAllocated chan struct{}
-	// reservationChecksResumeAt is the loop time at which reservationCheckBackoff ends.
-	reservationChecksResumeAt atomic.Int64
+	collector  atomic.Pointer[gc.Collector]
+	dockerHost *docker.LocalHost
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
 	shortageEnd atomic.Int64
 	cleanup     *cleanup.Queue
@@ -53,7 +52,6 @@ type runtimes struct {
 
 // startRuntimes runs after the state is restored and before the instance serves requests.
 func (i *instance) startRuntimes() (err error) {
-	i.runtimes.dockerAllocated = make(chan struct{}, 1)
 	i.runtimes.gcStore = gc.NewLocalStore(i.requests, i.config.getBoot(), i.logger)
 	i.runtimes.releaser = release.Open(i.requests, i.config.Storage.RuntimeDirectory, i.config.Storage.DataDirectory, i.config.getBoot(), i.logger)
 	// A failing disk must not prevent the start: entries stay pending and are retried.

@@ -82,6 +82,28 @@ func TestConcurrentDockerNetworksReserveEveryAuxiliaryAddress(t *testing.T) {
 	})
 }
 
+// Docker sends no ReleasePool after an auxiliary address outside the subnet, so that creation looks stalled.
+func TestDockerStaticAddressWorksAfterAFailedCreation(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, fleetBlock)
+		create := []string{"docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "pods"}
+		body := `{"Name":"pods","IPAM":{"Driver":"ringlet","Config":[{"Subnet":"` + fleetBlock + `",` +
+			`"AuxiliaryAddresses":{"router":"192.0.2.1"}}]}}`
+		client := &http.Client{Transport: &http.Transport{Dial: func(string, string) (net.Conn, error) {
+			return net.Dial("unix", "/run/docker.sock")
+		}}}
+		response, err := client.Post("http://localhost/networks/create", "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.NotEqual(t, http.StatusCreated, response.StatusCode)
+
+		runCommand(t, append(create, "--aux-address", "router=10.40.0.1")...)
+		require.Contains(t, host.runRinglet("reservations"), "10.40.0.1/32")
+		runCommand(t, "docker", "run", "--detach", "--network", "pods", "--ip", "10.40.0.9", imageName)
+		require.Len(t, host.listAllocations(), 1)
+	})
+}
+
 // dropFirstDockerRequest starts command, and reads and drops its first request to the driver.
 func dropFirstDockerRequest(t *testing.T, command *exec.Cmd) error {
 	listener, err := net.Listen("unix", "/run/docker/plugins/ringlet.sock")

@@ -18,11 +18,11 @@ const (
 	creationPollInterval = 20 * time.Millisecond
 )
 
-// creationState tells an --aux-address from a container's --ip, whose requests are equal.
-// Docker requests the former before it lists the network, and the latter afterwards.
-// In doubt a request counts as a container's, which never gets a reserved address.
+// creationState tells an --aux-address from a container's --ip. From Docker 29, only the latter has an endpoint's name.
 //
-// The list has no PoolIDs, so only one network with a given subnet is in creation at a time.
+// An older engine sends equal requests: the former before it lists the network, and the latter afterwards.
+// The list has no PoolIDs, so only one network with a given subnet is in creation at a time. If a
+// creation stalls, the list can be ambiguous, and the request is refused.
 type creationState struct {
 	// admission is held from the check for other creations until the new one is recorded.
 	admission sync.Mutex
@@ -42,6 +42,10 @@ type creation struct {
 	poolIDs []string
 	// concurrentCount counts the creations with subnet that have begun while this one was idle, and not known to be listed.
 	concurrentCount int
+	// stalledCount counts the earlier creations with subnet that were idle and not known to be listed at the RequestPool.
+	stalledCount int
+	// hasNamedEndpoints means that the engine names the endpoint in each request of a container.
+	hasNamedEndpoints bool
 	// auxiliary holds the distinct addresses that have been requested since.
 	auxiliary []netip.Addr
 	// activeAt is the end of the latest call, unless isReserving.
@@ -61,6 +65,10 @@ func (c creation) countListed(host Host) (int, error) {
 
 // beginCreation returns once no creation with subnet and another key is active.
 func (s *creationState) beginCreation(key, poolID string, subnet netip.Prefix, host Host) error {
+	if host.NamesEndpoints() {
+		s.recordCreation(poolID, creation{subnet: subnet, poolIDs: []string{poolID}, hasNamedEndpoints: true}, host)
+		return nil
+	}
 	for startTime := time.Now(); !s.tryBeginCreation(key, poolID, subnet, host); time.Sleep(creationPollInterval) {
 		if time.Since(startTime) > creationWaitTimeout {
 			return fmt.Errorf("another network with the subnet %s is still being created; run the docker command again", subnet)
@@ -95,12 +103,22 @@ func (s *creationState) tryBeginCreation(key, poolID string, subnet netip.Prefix
 	if isJoining && s.updateCreation(key, func(shared *creation) { shared.poolIDs = append(slices.Clip(shared.poolIDs), poolID) }) {
 		return true
 	}
-	if ids, err := host.ListNetworkIDs(netip.Prefix{}, nil); err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.creationByID[key] = creation{subnet: subnet, earlierIDs: ids, poolIDs: []string{poolID}, activeAt: time.Now()}
-	}
+	stalled := s.selectCreations(func(other creation) bool { return other.subnet == subnet })
+	delete(stalled, key)
+	s.recordCreation(key, creation{subnet: subnet, poolIDs: []string{poolID}, stalledCount: len(stalled)}, host)
 	return true
+}
+
+// recordCreation does nothing if Docker's networks cannot be listed, as in a Swarm.
+func (s *creationState) recordCreation(key string, pending creation, host Host) {
+	ids, err := host.ListNetworkIDs(netip.Prefix{}, nil)
+	if err != nil {
+		return
+	}
+	pending.earlierIDs, pending.activeAt = ids, time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.creationByID[key] = pending
 }
 
 // recordConcurrency records that Docker may list the network of key before those of the other creations with subnet.
@@ -151,24 +169,39 @@ func (s *creationState) recordPoolRelease(poolID string) {
 	}
 }
 
-// reserveIfCreating reserves address if it is valid, and Docker has listed no new network that can be the one of poolID.
+// isListed reports whether Docker has finished c, so that the request for address is a container's.
+// It fails if the request can be of either kind.
+func (c creation) isListed(address netip.Addr, host Host) (bool, error) {
+	// The engine may have been replaced with an older one.
+	if c.hasNamedEndpoints && host.NamesEndpoints() {
+		return false, nil
+	}
+	switch listedCount, err := c.countListed(host); {
+	case err != nil || listedCount > c.concurrentCount+c.stalledCount:
+		return true, nil
+	case listedCount == 0:
+		return false, nil
+	case host.HasStaticContainer(address):
+		return true, nil
+	default:
+		return false, fmt.Errorf("the creations of several networks with the subnet %s have overlapped, "+
+			"so %s can be an --aux-address or an --ip; run the docker command again", c.subnet, address)
+	}
+}
+
+// reserveIfCreating reserves address, which a request without an endpoint's name asks for, if the network of poolID is in creation.
 func (s *creationState) reserveIfCreating(poolID string, address netip.Addr, host Host) (isAuxiliary bool, _ error) {
 	s.mutex.Lock()
 	pending, found := s.creationByID[poolID]
 	s.mutex.Unlock()
 	if !found {
 		return false, nil
-	} else if !address.IsValid() {
-		s.endCreation(poolID)
-		return false, nil
 	}
-	if listedCount, err := pending.countListed(host); err != nil || listedCount > pending.concurrentCount {
+	isListed, err := pending.isListed(address, host)
+	if isListed || err != nil {
+		// A refusal ends a creation too, so any later request for poolID is a container's.
 		s.endCreation(poolID)
-		return false, nil
-	} else if listedCount > 0 {
-		// The request can be of either kind. A refusal ends a creation, so any later request for poolID is a container's.
-		s.endCreation(poolID)
-		return true, fmt.Errorf("networks with the subnet %s were created at the same time, so %s can be an --aux-address or an --ip; run the docker command again", pending.subnet, address)
+		return err != nil, err
 	}
 	s.updateCreation(poolID, func(pending *creation) {
 		if pending.isReserving = true; !slices.Contains(pending.auxiliary, address) {

@@ -1,7 +1,8 @@
 // Package docker implements Docker's remote IPAM driver protocol.
 //
 // Docker sends no container or endpoint ID, so each address gets a random
-// allocation ID, and a release names only the address.
+// allocation ID, and a release names only the address. From Docker 29, a
+// container's request has the name of its endpoint.
 package docker
 
 import (
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
@@ -26,6 +28,8 @@ const (
 	addressSpace      = "ringlet"
 	requestTypeOption = "RequestAddressType"
 	gatewayType       = "com.docker.network.gateway"
+	// endpointNameOption has the name of the requesting container.
+	endpointNameOption = "com.docker.network.endpoint.name"
 	// maxUnnamedPoolCount limits the references to the pool that were requested
 	// without a subnet. If the pool overlaps a route, Docker repeats that request
 	// until it fails.
@@ -51,6 +55,10 @@ type Host interface {
 	IsConfigured(offset block.Offset) (bool, error)
 	// IsKnownEngine reports whether caller is certainly the engine that the following methods ask.
 	IsKnownEngine(caller request.Caller) bool
+	// NamesEndpoints reports whether the engine certainly sends endpointNameOption with each request of a container.
+	NamesEndpoints() bool
+	// HasStaticContainer reports whether Docker certainly lists a container with the --ip or --ip6 address.
+	HasStaticContainer(address netip.Addr) bool
 	// ListNetworkIDs returns Docker's networks. If subnet is valid, it omits those that
 	// certainly lack subnet as a pool of this driver, or have other auxiliary addresses in it than auxiliary.
 	ListNetworkIDs(subnet netip.Prefix, auxiliary []netip.Addr) ([]string, error)
@@ -107,7 +115,7 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 		}
 	}
 	poolID := addressSpace + "/" + selected.String()
-	// A plan without a deciding domain cannot change, and a daemon of cluster version 1 refuses the suffix.
+	// A plan without a deciding domain cannot change.
 	if plan.Domain != 0 {
 		poolID += poolIDSeparator + rand.Text()
 	}
@@ -144,7 +152,9 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 		address = selected.gateway
 	default:
 		var isAuxiliary bool
-		if isAuxiliary, err = d.creations.reserveIfCreating(call.PoolID, address, d.host); isAuxiliary {
+		if call.Options[endpointNameOption] != "" || !address.IsValid() {
+			d.creations.endCreation(call.PoolID)
+		} else if isAuxiliary, err = d.creations.reserveIfCreating(call.PoolID, address, d.host); isAuxiliary {
 			break
 		}
 		// Docker never repeats a refused start, not even of a container that it restarts after a reboot.
@@ -164,6 +174,9 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 	pools := []pool{selected}
 	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: call.caller}
 	allocation.Kind = allocator.KindDocker
+	if name := call.Options[endpointNameOption]; name != "" && api.ValidateText("name", name, api.MaxAttributeBytes) == nil {
+		allocation.Name, allocation.Network = name, call.PoolID
+	}
 	if plan := d.host.Plan(); allocation.IsClaim {
 		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
 			return selected, requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())

@@ -18,6 +18,7 @@ import (
 
 const (
 	endpointOptions = `null`
+	namedOptions    = `{"com.docker.network.endpoint.name":"web"}`
 	gatewayOptions  = `{"RequestAddressType":"com.docker.network.gateway"}`
 )
 
@@ -43,7 +44,12 @@ type mockHost struct {
 	subnets chan [][]netip.Prefix
 
 	isOtherEngine, isConfigured, lacksEndpoint bool
+	namesEndpoints, hasStaticContainer         bool
 }
+
+func (h *mockHost) NamesEndpoints() bool { return h.namesEndpoints }
+
+func (h *mockHost) HasStaticContainer(netip.Addr) bool { return h.hasStaticContainer }
 
 func (h *mockHost) AwaitVerification() bool { return false }
 
@@ -123,6 +129,18 @@ func TestEqualPoolRequestsReturnOneID(t *testing.T) {
 	require.Contains(t, f.sendCall("RequestPool", `{}`).Err, "--subnet 10.32.0.0/24")
 	f.sendCall("ReleasePool", `{}`)
 	require.Equal(t, expected, f.sendCall("RequestPool", `{}`))
+}
+
+func TestNamedEndpointGetsItsFormerAddressAfterABoot(t *testing.T) {
+	f := newFixture(t)
+	f.host.Allocator().SetBoot(1)
+	require.Equal(t, "10.32.0.2/24", f.sendAddressCall("RequestAddress", "", endpointOptions).Address)
+	require.Equal(t, "10.32.0.3/24", f.sendAddressCall("RequestAddress", "", namedOptions).Address)
+	require.Equal(t, 1, f.countHeldAfterRelease(configurationDelay))
+	require.Empty(t, f.sendAddressCall("ReleaseAddress", "10.32.0.3", "null").Err)
+	require.Empty(t, f.host.ListIDs())
+	f.host.Allocator().SetBoot(2)
+	require.Equal(t, "10.32.0.3/24", f.sendAddressCall("RequestAddress", "", namedOptions).Address)
 }
 
 func TestInvalidCallsChangeNothing(t *testing.T) {

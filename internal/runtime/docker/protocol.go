@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"os"
+	"path/filepath"
 
 	"github.com/valyala/fasthttp"
 
@@ -30,6 +33,18 @@ type method struct {
 	// constant, if not nil, is the reply to any call.
 	constant response
 	handle   func(call methodCall) (response, error)
+}
+
+// Listen refuses a socket that is in use, since the lock on the runtime directory does not cover it.
+func Listen(path string) (net.Listener, error) {
+	if connection, err := net.Dial("unix", path); err == nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("another process serves %s; choose another --docker-plugin-socket", path)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return server.ListenUnix(path)
 }
 
 // AddRoutes registers the methods of the plugin protocol.

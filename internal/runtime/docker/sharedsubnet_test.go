@@ -1,7 +1,6 @@
 package docker
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
@@ -98,16 +97,6 @@ func TestCreationIsRefusedWhileAnotherOneKeepsReserving(t *testing.T) {
 	})
 }
 
-// checkReservationAfterListing lists another network, and then requests an auxiliary address through requestAddress.
-func (f fixture) checkReservationAfterListing(host *concurrentHost, requestAddress func(address string) string) error {
-	host.listedCount.Add(1)
-	require.Empty(f.t, requestAddress("10.32.0.9"))
-	if !f.host.Plan().IsReserved(9) {
-		return errors.New("the auxiliary address 10.32.0.9 is not reserved")
-	}
-	return nil
-}
-
 func TestStalledCreationGetsNoUnreservedAuxiliaryAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, host := newConcurrentFixture(t)
@@ -115,7 +104,9 @@ func TestStalledCreationGetsNoUnreservedAuxiliaryAddress(t *testing.T) {
 		time.Sleep(creationIdleTimeout)
 		requestOther := f.createNetwork("10.32.0.0/24")
 		host.listedCount.Add(1)
+		f.host.hasStaticContainer = true
 		require.Empty(t, requestOther("10.32.0.8", endpointOptions).Err)
+		f.host.hasStaticContainer = false
 		require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "run the docker command again")
 		require.Empty(t, f.createNetwork("10.32.0.0/24")("10.32.0.9", endpointOptions).Err)
 		require.True(t, f.host.Plan().IsReserved(9))
@@ -143,10 +134,46 @@ func TestContainerOnAStalledNetworkGetsNoReservation(t *testing.T) {
 func TestCreationReservesItsAuxiliaryAddressAfterAStalledOneIsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, host := newConcurrentFixture(t)
+		f.host.namesEndpoints = true
+		startTime := time.Now()
 		f.createNetwork("10.32.0.0/24")
 		requestAddress := f.createNetwork("10.32.0.0/24")
-		knownbug.ExpectFailure(t, "N149", f.checkReservationAfterListing(host, func(address string) string { return requestAddress(address, endpointOptions).Err }))
+		require.Zero(t, time.Since(startTime))
+		host.listedCount.Add(1)
+		require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
+		require.True(t, f.host.Plan().IsReserved(9))
+		require.Contains(t, requestAddress("10.32.0.9", namedOptions).Err, "reserved")
 	})
+}
+
+func TestEngineThatStopsNamingEndpointsGetsNoReservedAddress(t *testing.T) {
+	f, host := newConcurrentFixture(t)
+	f.host.namesEndpoints = true
+	requestAddress := f.createNetwork("10.32.0.0/24")
+	require.Empty(t, requestAddress("10.32.0.9", endpointOptions).Err)
+	host.listedCount.Add(1)
+	f.host.namesEndpoints = false
+	require.Contains(t, requestAddress("10.32.0.9", endpointOptions).Err, "reserved")
+}
+
+// The listed network is either the stalled one, or the retry of one that has failed.
+func TestOlderEngineGetsNoUnreservedAuxiliaryAddressAfterAStalledCreation(t *testing.T) {
+	for _, hasStaticContainer := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, host := newConcurrentFixture(t)
+			f.host.hasStaticContainer = hasStaticContainer
+			f.createNetwork("10.32.0.0/24")
+			requestAddress := f.createNetwork("10.32.0.0/24")
+			host.listedCount.Add(1)
+			if refusal := requestAddress("10.32.0.9", endpointOptions).Err; hasStaticContainer {
+				require.Empty(t, refusal)
+				require.Len(t, f.host.ListIDs(), 1)
+			} else {
+				require.Contains(t, refusal, "run the docker command again")
+				require.Empty(t, f.host.ListIDs())
+			}
+		})
+	}
 }
 
 func TestRemovalOfAThirdNetworkPreventsNoReservation(t *testing.T) {
@@ -196,7 +223,7 @@ func TestRestartOnAnotherNetworkIsAnsweredInTimeWhileDockerIsBusy(t *testing.T) 
 		if delay := f.measureRestartOnAnotherNetwork(); delay > request.Timeout {
 			violation = fmt.Errorf("the request took %s, expected at most %s", delay, request.Timeout)
 		}
-		knownbug.ExpectFailure(t, "N155", violation)
+		knownbug.ExpectFailure(t, "N155", violation, "the request took")
 	})
 }
 

@@ -41,10 +41,11 @@ type CollectorConfig struct {
 // after MinAge those that their own runtime omits, and after absenceFactor times as
 // long those that the kernel shows to be gone.
 type Collector struct {
-	config       CollectorConfig
-	store        *LocalStore
-	sources      map[runtimeSocket]Source
-	suspectCount atomic.Int64
+	config          CollectorConfig
+	store           *LocalStore
+	sources         map[runtimeSocket]Source
+	suspectCount    atomic.Int64
+	dockerAllocated chan struct{}
 
 	// mutex guards the other fields.
 	mutex        sync.Mutex
@@ -57,6 +58,7 @@ type Collector struct {
 // NewCollector returns a collector with the observations saved in config.DataDirectory.
 func NewCollector(store *LocalStore, config CollectorConfig, logger *slog.Logger) *Collector {
 	collector := &Collector{config: config, store: store, sources: listStandardSources(config.RunDirectory), observations: loadObservations(config.DataDirectory, logger)}
+	collector.dockerAllocated = make(chan struct{}, 1)
 	if config.Named != nil {
 		collector.sources = map[runtimeSocket]Source{"named": config.Named}
 	}

@@ -44,16 +44,29 @@ func inspectDockerNetworks(ctx context.Context, socket runtimeSocket) ([]dockerN
 	if len(ids) == 0 {
 		return nil, nil, errors.New("/networks is empty, but Docker always has predefined networks")
 	}
-	networks, names := make([]dockerNetwork, len(ids)), make(map[netip.Addr]string)
-	for index, id := range ids {
-		if err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &networks[index]); err != nil {
+	var networks []dockerNetwork
+	names := make(map[netip.Addr]string)
+	for _, id := range ids {
+		var network dockerNetwork
+		err := getJSON(ctx, socket, "/networks/"+url.PathEscape(id), &network)
+		if err != nil && isNetworkRemoved(ctx, socket, id) {
+			continue
+		}
+		if err != nil {
 			return nil, nil, err
 		}
-		if err := networks[index].addAddresses(names); err != nil {
+		if err := network.addAddresses(names); err != nil {
 			return nil, nil, fmt.Errorf("network %q: %w", id, err)
 		}
+		networks = append(networks, network)
 	}
 	return networks, names, nil
+}
+
+// isNetworkRemoved reports whether a new list omits the network id, which then has no endpoints.
+func isNetworkRemoved(ctx context.Context, socket runtimeSocket, id string) bool {
+	ids, err := listObjectIDs(ctx, socket, "/networks")
+	return err == nil && len(ids) > 0 && !slices.Contains(ids, id)
 }
 
 // listSubnets returns nothing for a network that uses Docker's own allocator.
@@ -64,6 +77,36 @@ func (n dockerNetwork) listSubnets() (subnets []netip.Prefix) {
 		}
 	}
 	return subnets
+}
+
+// DockerNamesEndpoints reports whether the engine passes an endpoint's name to an IPAM driver, as from Docker 29.
+func DockerNamesEndpoints(ctx context.Context, socketPath string) (bool, error) {
+	const firstMinorVersion = 52
+	var version struct{ APIVersion string }
+	if err := getJSON(ctx, runtimeSocket(socketPath), "/version", &version); err != nil {
+		return false, err
+	}
+	var major, minor int
+	_, err := fmt.Sscanf(version.APIVersion, "%d.%d", &major, &minor)
+	return major > 1 || minor >= firstMinorVersion, err
+}
+
+// ListDockerStaticAddresses returns the --ip and --ip6 of every container, also of one that is starting.
+func ListDockerStaticAddresses(ctx context.Context, socketPath string) (addresses []netip.Addr, err error) {
+	var containers []struct {
+		NetworkSettings struct {
+			Networks map[string]struct {
+				IPAMConfig struct{ IPv4Address, IPv6Address netip.Addr }
+			}
+		}
+	}
+	err = getJSON(ctx, runtimeSocket(socketPath), "/containers/json?all=true", &containers)
+	for _, container := range containers {
+		for _, endpoint := range container.NetworkSettings.Networks {
+			addresses = append(addresses, endpoint.IPAMConfig.IPv4Address, endpoint.IPAMConfig.IPv6Address)
+		}
+	}
+	return addresses, err
 }
 
 // ListDockerSubnets returns the subnets of each network that does not use Docker's own allocator.

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"ringlet/internal/core/allocator"
@@ -15,7 +16,22 @@ const (
 	minReplacedAge = 3 * time.Second
 	// replacementTimeout limits a question to Docker while a request waits.
 	replacementTimeout = 500 * time.Millisecond
+	// claimedLeakTimeout limits the delay of the answer to another host's claim of an allocated address.
+	claimedLeakTimeout = 400 * time.Millisecond
 )
+
+// ReleaseClaimedLeaks lets containers of another host take the static addresses of those that are gone.
+// It blocks until the releases have ended, but calls done after claimedLeakTimeout at the latest.
+func (c *Collector) ReleaseClaimedLeaks(ctx context.Context, offsets []block.Offset, done func()) {
+	ctx, cancel := context.WithTimeout(ctx, claimedLeakTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, done)
+	var releases sync.WaitGroup
+	for _, offset := range offsets {
+		releases.Go(func() { c.ReleaseIfGone(ctx, offset, allocator.KindPlain) })
+	}
+	releases.Wait()
+}
 
 // ReleaseIfGone releases the holder of offset, whose address a new container of claimantKind
 // asks for, if the holder's container is gone. It is safe for concurrent use.

@@ -65,6 +65,18 @@ func TestSwarmNetworkDoesNotStopDockerCollection(t *testing.T) {
 	require.Equal(t, []string{"docker/live"}, host.ListIDs())
 }
 
+// An empty body makes the inspection fail, as Docker's 404 does.
+func TestOnlyARemovedDockerNetworkNeedsNoInspection(t *testing.T) {
+	const both, pods = `[{"Id":"job"},{"Id":"pods"}]`, `{"Containers":{"a":{"IPv4Address":"10.32.0.2/24"}}}`
+	host, store := newStore(t, "docker/live", "docker/dead")
+	_, err := CollectGarbage(t.Context(), store, startRuntime(t, "docker", "", both, "", both, pods), defaultOptions)
+	require.ErrorContains(t, err, "nothing was released")
+	removed := startRuntime(t, "docker", "", both, "", `[{"Id":"pods"}]`, pods)
+	_, err = CollectGarbage(t.Context(), store, removed, defaultOptions)
+	require.NoError(t, err)
+	require.Equal(t, []string{"docker/live"}, host.ListIDs())
+}
+
 func TestRuntimeSourcesReleaseOnlyTheirOwnLeaks(t *testing.T) {
 	ids := []string{"docker/live", "docker/auxiliary", "docker/dead", formatID(liveID), formatID(deadID), formatID("default-ctr"), "cni/other/" + deadID + "/eth0"}
 	for _, testCase := range []struct {

@@ -1,0 +1,100 @@
+package docker
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/runtime/gc"
+)
+
+const (
+	// reservationCheckBackoff is how long runOptionalCheck skips every check after an unanswered one.
+	reservationCheckBackoff = 30 * time.Second
+	// ipv6OffsetPrefixLength is that of the part of the IPv6 prefix that a block.Offset can reach.
+	ipv6OffsetPrefixLength = 96
+)
+
+// ReserveAddress implements Host.
+func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
+	plan := h.Plan()
+	offset, isInside := plan.ToOffset(address)
+	if !isInside && (address.Is4() || netip.PrefixFrom(plan.IPv6Prefix.Addr(), ipv6OffsetPrefixLength).Contains(address)) {
+		return fmt.Errorf("--aux-address %s cannot be reserved, because it is outside the blocks, and a later block may contain it; "+
+			"omit it, and exclude it from such a block", address)
+	}
+	if !isInside || plan.IsReserved(offset) {
+		if isFirst && len(plan.Reservations) > 0 {
+			// The revision invalidates the proposal of any interrupted unreserve, as a new reservation would.
+			h.runOptionalCheck(func() bool { return h.AwaitPlanRevision() == nil })
+			return h.ReserveAddress(address, false)
+		}
+		return h.checkReservedUnused(plan, address)
+	}
+	prefix := netip.PrefixFrom(plan.ToAddress(offset), plan.ToAddress(offset).BitLen())
+	current, err := h.LookupAddress(api.LookupRequest{Address: address})
+	switch {
+	case err != nil:
+		return err
+	case current.State == api.AddressUnknown:
+		return fmt.Errorf("%s, the owner of %s, did not confirm that it is unused; see `ringlet status`", current.Owner, address)
+	case isHeldByContainer(current.AllocationID, current.Name):
+		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
+	case slices.ContainsFunc(plan.Reservations, func(static block.Reservation) bool { return static.Prefix != prefix && static.Prefix.Overlaps(prefix) }):
+		return fmt.Errorf("--aux-address %s is inside a static reservation, where a container could request it; "+
+			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
+	}
+	return h.ReserveUnlessHeld(prefix, address)
+}
+
+// checkReservedUnused returns an error if address has a reservation in plan, and a reachable container has kept it.
+func (h *LocalHost) checkReservedUnused(plan *block.Plan, address netip.Addr) error {
+	var current api.LookupResult
+	if offset, isInside := plan.ToOffset(address); isInside {
+		if _, isReserved := plan.LookupReservation(offset); isReserved {
+			h.runOptionalCheck(func() bool {
+				var err error
+				current, err = h.LookupAddress(api.LookupRequest{Address: address})
+				return err == nil && current.State != api.AddressUnknown
+			})
+		}
+	}
+	// A local Docker allocation that collection has not named can be the auxiliary address of an earlier network.
+	isUnnamedLocal := (current.Name == "" || current.Name == gc.OtherEngineName) && allocator.IsDockerID(current.AllocationID) && current.Owner.Name == h.Name
+	if isHeldByContainer(current.AllocationID, current.Name) && !isUnnamedLocal {
+		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
+	}
+	return nil
+}
+
+// runOptionalCheck runs a check of a reserved address, unless one has recently had no answer.
+// A host that is cut off must create its networks, and can wait neither for each address nor for each network.
+func (h *LocalHost) runOptionalCheck(check func() (isAnswered bool)) {
+	if resumeAt := &h.checksResumeAt; h.Now() >= time.Duration(resumeAt.Load()) && !check() {
+		resumeAt.Store(int64(h.Now() + reservationCheckBackoff))
+	}
+}
+
+// ReserveUnlessHeld reserves prefix, the IPv4 form of address, and undoes that if a container has got it since the lookup.
+func (h *LocalHost) ReserveUnlessHeld(prefix netip.Prefix, address netip.Addr) error {
+	result, err := h.ChangePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})
+	for _, holder := range result.Holders {
+		if isHeldByContainer(holder.AllocationID, holder.Name) {
+			// The reservation would let a repeated command succeed.
+			_, undoErr := h.ChangePlan(api.PlanChange{Unreserved: prefix, SkipsSilent: true})
+			return errors.Join(fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, holder.AllocationID, holder.Host, address), undoErr)
+		}
+	}
+	return err
+}
+
+// isHeldByContainer is false for no holder, and for an --aux-address that was allocated to one
+// network, as at cluster version 1. Collection names that a second after its allocation.
+func isHeldByContainer(allocationID, name string) bool {
+	return allocationID != "" && (name != gc.AuxiliaryName || !allocator.IsDockerID(allocationID))
+}
