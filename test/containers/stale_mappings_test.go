@@ -112,6 +112,8 @@ func TestAddressStaysOnItsHostWhileIPTablesFails(t *testing.T) {
 				require.NotZero(t, local.callPlugin(mapped).Code)
 				require.NotZero(t, peer.callPlugin(mapped).Code)
 				local.waitForNotice("1" + staleMappingsNotice)
+				require.Contains(t, local.callPlugin(mapped).Msg, "published ports")
+				require.Contains(t, peer.callPlugin(mapped).Msg, "published ports")
 
 				require.NoError(t, os.Remove(legacyRestorePath))
 				waitUntil(t, "the other address moves", func() bool { return peer.callPlugin(mapped).Code == 0 })

@@ -41,6 +41,13 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	a.quarantineFreed(ended)
 }
 
+// SetCleanupHolds replaces the holds of hold.Cleanup by offsets.
+func (a *Allocator) SetCleanupHolds(offsets *block.Set) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.quarantineFreed(a.holds.ReplaceHolds(hold.Cleanup, offsets))
+}
+
 // SetListedHolders replaces the holds of hold.ListedHolder by the keys of hostNames, and
 // takes ownership of that map. It runs on the event loop.
 func (a *Allocator) SetListedHolders(hostNames map[block.Offset]string) {

@@ -1,10 +1,8 @@
 package allocator
 
 import (
-	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/hold"
 	"ringlet/internal/core/quarantine"
 )
 
@@ -32,16 +30,6 @@ var (
 	SelectAPIKind = container.SelectAPIKind
 	IsDockerID    = container.IsDockerID
 )
-
-// SetRetained replaces the holds of hold.Cleanup by offsets.
-func (a *Allocator) SetRetained(offsets *block.Set) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.holds.ReplaceHolds(hold.Cleanup, offsets)
-}
-
-// IsRetained reports whether offset has a hold of hold.Cleanup.
-func (a *Allocator) IsRetained(offset block.Offset) bool { return a.HasHold(hold.Cleanup, offset) }
 
 // RestoreAttributes is Restore.
 func (a *Allocator) RestoreAttributes(kind env.EntryKind, payload []byte) error {

@@ -24,6 +24,9 @@ const (
 	// ListedHolder is an address that an epoch lists as in use on another host, which does not own it.
 	// It ends with the first epoch that omits it.
 	ListedHolder
+	// Cleanup is an address to which a published port of its former holder still leads. It prolongs
+	// Quarantined, which survives a restart. Package cleanup ends it with the removal of that mapping.
+	Cleanup
 	// Quarantined is an address without an allocation that may be on an interface.
 	// It ends with a scan that does not find it, which places ReuseDelay. Package quarantine has the details.
 	Quarantined
@@ -41,9 +44,6 @@ const (
 	// ReuseDelay is a recently released address, which ARP caches and firewalls may still associate with its
 	// former holder. It ends after the configured delay, and a grant carries the remaining time to the next owner.
 	ReuseDelay
-	// Cleanup is an address to which a published port of its former holder may lead. No other host could remove that.
-	// It ends with the removal.
-	Cleanup
 
 	// ReasonCount is the number of reasons.
 	ReasonCount
@@ -56,13 +56,13 @@ var rules = [ReasonCount]Rule{
 	Allocated:    {"allocated", TierNever, NamedNever, TransferNever, Logged, 0},
 	Shared:       {"shared", TierNever, NamedUnlessStatic, TransferOnDemand, Replicated, 0},
 	ListedHolder: {"listed holder", TierNever, NamedIfConfigured, TransferAlways, Replicated, 0},
+	Cleanup:      {"cleanup", TierNever, NamedNever, TransferNever, External, 0},
 	Quarantined:  {"quarantined", TierNever, NamedIfConfigured, TransferNever, Logged, OnAllocation},
 	Static:       {"static", TierNever, NamedAlways, TransferOnDemand, Replicated, 0},
 	Pinned:       {"pinned", TierPinned, NamedAlways, TransferOnDemand, Logged, OnAllocation | OnDisown},
 	Requested:    {"requested", TierPinned, NamedAlways, TransferOnDemand, Logged, 0},
 	Deferred:     {"deferred", TierDeferred, NamedAlways, TransferOnDemand, External, OnAllocation | OnDisown},
 	ReuseDelay:   {"reuse delay", TierDelayed, NamedAlways, TransferOnDemand, Restarted, OnAllocation | OnDisown},
-	Cleanup:      {"cleanup", TierReady, NamedAlways, TransferNever, External, 0},
 }
 
 // Rule is one row of the table of holds.

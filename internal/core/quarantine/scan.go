@@ -174,7 +174,8 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 		// A reserved address is never free, and the end of its reservation quarantines it again.
 		isFound := configured.Contains(key.offset) && (quarantined.ReleasedID != "" || !q.holds.HasHold(hold.Reserved, key.offset))
 		awaitsSearch := ticket.IsSearchPending && ticket.needsSearch(quarantined)
-		if isComplete && !isFound && !awaitsSearch && quarantined.number <= ticket.lastNumber {
+		awaitsCleanup := q.holds.HasHold(hold.Cleanup, key.offset)
+		if isComplete && !isFound && !awaitsSearch && !awaitsCleanup && quarantined.number <= ticket.lastNumber {
 			passSequence = max(passSequence, list.passRecord(quarantined))
 			continue
 		}

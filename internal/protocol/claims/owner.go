@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/duplicates"
@@ -84,7 +85,7 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			}
 		} else if register.Owner != o.host.Member.Self() {
 			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
-		} else if o.host.Allocator.IsRetained(address.Offset) {
+		} else if o.host.Allocator.HasHold(hold.Cleanup, address.Offset) {
 			reply.Retained = append(reply.Retained, address.Offset)
 		} else {
 			free.Add(address.Offset)

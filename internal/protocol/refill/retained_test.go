@@ -15,7 +15,7 @@ func retainAddress(host *simulator.Host) block.Offset {
 	var retained block.Set
 	offset := host.Node.Allocator.CopySpace().Ready.Minimum()
 	retained.Add(offset)
-	host.Node.Allocator.SetRetained(&retained)
+	host.Node.Allocator.SetCleanupHolds(&retained)
 	return offset
 }
 
@@ -24,7 +24,7 @@ func TestLeaveNamesThePublishedPortsThatPreventIt(t *testing.T) {
 	host := cluster.Hosts[3]
 	retainAddress(host)
 	require.ErrorContains(t, host.Leave().Wait().Err, "published ports")
-	host.Node.Allocator.SetRetained(new(block.Set))
+	host.Node.Allocator.SetCleanupHolds(new(block.Set))
 	cluster.RunFor(refilltest.SettleTime)
 	require.NoError(t, host.Leave().Wait().Err)
 }

@@ -74,9 +74,7 @@ func (q *Queue) RunScan(ticket quarantine.Ticket, readNamespaces func() gate.Sca
 	mapped := q.listMappedOffsets(ticket)
 	scan := readNamespaces()
 	if scan.Err == nil {
-		held := q.removeStaleMappings(mapped, ticket, scan)
-		q.local.SetRetained(held)
-		scan.Attached = append(scan.Attached, held.ToArray()...)
+		q.local.SetCleanupHolds(q.removeStaleMappings(mapped, ticket, scan))
 	}
 	q.queueFlows(ticket, scan)
 	return scan

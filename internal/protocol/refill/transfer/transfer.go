@@ -111,10 +111,9 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
 // CopyTransferable returns the allocator's space. Its free sets lack the addresses
-// that wait for an export, that are retained, or that a closure has locked.
+// that wait for an export, or that a closure has locked.
 func (s *Sender) CopyTransferable() allocator.Space {
 	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
-	withheld.Or(&space.Retained.Bitmap)
 	withheld.Or(&s.host.Owner.CollectLocked().Bitmap)
 	for _, free := range space.ListFreeSets() {
 		free.Subtract(withheld)
