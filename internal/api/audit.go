@@ -45,6 +45,8 @@ type CheckResult struct {
 	// Mismatched lists the hosts whose network namespaces disagree with their allocations.
 	Mismatched         []HostKernelReport `json:"mismatched_hosts,omitempty"`
 	SuspectedLeakCount int                `json:"suspected_leak_count"`
+	// Misrouted lists the hosts whose status has a problem of routes, forwarding or masquerading.
+	Misrouted []HostRouteProblems `json:"misrouted_hosts,omitempty"`
 	// Alarmed lists the hosts whose status shows conflicts.
 	Alarmed []Host `json:"alarmed_hosts"`
 	// Cloned lists the hosts under whose identity two daemons run.

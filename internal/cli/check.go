@@ -25,21 +25,35 @@ type missingAnswersError struct{ error }
 func (e missingAnswersError) Unwrap() error { return e.error }
 
 func (app *application) newCheckCommand() *cobra.Command {
-	return &cobra.Command{
+	var checksConnectivity bool
+	var connectivity api.ConnectivityRequest
+	command := &cobra.Command{
 		Use: "check", Short: "Audit the whole fleet for duplicate addresses and disagreement", Args: cobra.NoArgs,
 		Long: "Audit the whole fleet for duplicate addresses and disagreement.\n\n" +
 			"The exit code is 1 for a finding, and 2 if there is none but answers are missing.",
 		RunE: func(command *cobra.Command, _ []string) error {
+			if connectivity.MTU != 0 && !checksConnectivity {
+				return errors.New("--mtu needs --connectivity")
+			}
 			var progress sync.WaitGroup
 			progressContext, stopProgress := context.WithCancel(command.Context())
 			if !app.usesJSON {
 				progress.Go(func() { app.printCheckProgress(progressContext, command.ErrOrStderr()) })
 			}
-			result, err := client.Post[api.CheckResult](command.Context(), app.newClient(), api.CheckPath, nil)
+			checked, err := client.Post[api.CheckResult](command.Context(), app.newClient(), api.CheckPath, nil)
 			stopProgress()
 			progress.Wait()
+			result := checkOutput{CheckResult: checked}
+			if err == nil && checksConnectivity {
+				var probed api.ConnectivityResult
+				probed, err = client.Post[api.ConnectivityResult](command.Context(), app.newClient(), api.ConnectivityPath, connectivity)
+				result.addConnectivity(probed)
+			}
 			if err == nil {
-				err = app.printResult(result, func(text *printer) { printCheckResult(text, result) })
+				err = app.printResult(result, func(text *printer) {
+					printCheckResult(text, checked)
+					printConnectivity(text, result.Connectivity)
+				})
 			}
 			switch {
 			case err != nil:
@@ -49,10 +63,13 @@ func (app *application) newCheckCommand() *cobra.Command {
 			case result.HasFindings:
 				return errors.New("the check did not pass")
 			default:
-				return missingAnswersError{fmt.Errorf("the check found no fault, but %s did not answer", formatQuantity(len(result.Unreached), "host"))}
+				return missingAnswersError{result.explainMissingAnswers()}
 			}
 		},
 	}
+	command.Flags().BoolVar(&checksConnectivity, "connectivity", false, "also send packets between temporary containers on a sample of the hosts of every site")
+	command.Flags().IntVar(&connectivity.MTU, "mtu", 0, "`size` of those packets, if your network's configuration sets an MTU (default: that of ringlet-veth)")
+	return command
 }
 
 func (app *application) printCheckProgress(ctx context.Context, output io.Writer) {
@@ -91,6 +108,11 @@ func printCheckResult(text *printer, result api.CheckResult) {
 	}
 	printSection(text, kernelSectionTitle, result.Mismatched, func(report api.HostKernelReport) {
 		printKernelFindings(text, report.Host.String()+": ", &report.KernelReport)
+	})
+	printSection(text, "Hosts whose containers may be unreachable", result.Misrouted, func(report api.HostRouteProblems) {
+		for _, problem := range report.Problems {
+			text.printLinef("  %s: %s", report.Host, problem)
+		}
 	})
 	if result.SuspectedLeakCount > 0 {
 		text.printLinef("Garbage collection is watching %s.", formatQuantity(result.SuspectedLeakCount, "suspected leak"))

@@ -35,6 +35,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.RecoverPollPath:    newOperationHandler(d, (*instance).pollForRecovery),
 		api.LookupPath:         newOperationHandler(d, (*instance).lookupAddress),
 		api.CheckPath:          newOperationHandler(d, (*instance).checkFleet),
+		api.ConnectivityPath:   newOperationHandler(d, (*instance).checkConnectivity),
 		api.UsagePath:          newOperationHandler(d, (*instance).measureUsage),
 		api.ClearConflictsPath: newOperationHandler(d, (*instance).clearConflicts),
 		api.ImportStatePath:    newOperationHandler(d, (*instance).setImportState),

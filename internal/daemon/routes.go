@@ -8,13 +8,14 @@ import (
 	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
+	"ringlet/internal/runtime/routes/probe"
 )
 
 var (
 	_ = metrics.DefineGauge("installed_routes", "Routes that --install-routes keeps in the kernel.",
 		func(o *api.Overview) int { return o.Routes.InstalledCount })
 	_ = metrics.DefineFlag("routes_failed", "1 while routes, forwarding or masquerading need an operator. `ringlet status` has the cause.",
-		func(o *api.Overview) bool { return o.Routes.Error != "" || len(o.Routes.Problems) > 0 })
+		func(o *api.Overview) bool { return len(o.Routes.ListProblems()) > 0 })
 )
 
 // watchTimeout is when a request for changed routes returns the unchanged ones.
@@ -23,13 +24,17 @@ const watchTimeout = 20 * time.Second
 type routeWatch struct {
 	feed     *feed.Feed
 	released recentReleases
+	prober   probe.Prober
 }
 
 func (c *Config) getRoutesConfig() routes.Config {
 	return routes.Config{Mode: c.InstallRoutes, Masquerades: c.Masquerades, AcceptsVXLAN: c.AcceptsVXLAN, VXLANPort: c.VXLANPort}
 }
 
-func (i *instance) watchRoutes() { i.routeWatch.feed = feed.New(i.environment, i.node) }
+func (i *instance) watchRoutes() {
+	i.routeWatch.feed = feed.New(i.environment, i.node)
+	i.connectDataPlane()
+}
 
 // installRoutes serves --install-routes and --masquerade for the instance's lifetime. It
 // starts after the verification, since a stale state would announce other hosts' addresses.
@@ -42,6 +47,10 @@ func (i *instance) installRoutes() {
 	case <-i.lifetime.Done():
 		return
 	}
+	// If a release fails, the next check reuses the address.
+	removeProbe := func() { _ = i.routeWatch.prober.RemoveContainer() }
+	i.goroutines.Go(removeProbe)
+	defer removeProbe()
 	config := i.config.getRoutesConfig()
 	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.listAddresses
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {

@@ -74,6 +74,7 @@ type Auditor struct {
 	state       *replica.Replica
 	local       *allocator.Allocator
 	host        Host
+	dataPlane   DataPlane
 
 	queries *query.Client[report]
 	// latestCheck is nil while no check runs.
@@ -83,6 +84,8 @@ type Auditor struct {
 	delayedReportCount int
 	// awaitsScan holds the IDs of the requests that wait for a scan.
 	awaitsScan map[uint64]bool
+	// runningProbes holds the IDs of the requests that wait for DataPlane.RunProbe.
+	runningProbes map[uint64]bool
 	// snapshots is ordered by age, oldest first.
 	snapshots []ringSnapshot
 }
@@ -92,6 +95,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	a := &Auditor{
 		environment: environment, network: network, state: state, local: local, host: host,
 		queries: query.NewClient[report](environment, network, messaging.KindAuditPoll), awaitsScan: map[uint64]bool{},
+		runningProbes: map[uint64]bool{},
 	}
 	messaging.Register(network, messaging.KindAuditPoll, a.handlePoll)
 	messaging.Register(network, messaging.KindAuditReport, a.handleReport)

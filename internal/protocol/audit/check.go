@@ -124,6 +124,9 @@ func (c *check) receiveReport(from hostid.Node, answer *report) {
 	if answer.HasConflicts {
 		c.alarmed[from] = answer.describeHost()
 	}
+	if len(answer.RouteProblems) > 0 {
+		c.result.Misrouted = append(c.result.Misrouted, api.HostRouteProblems{Host: answer.describeHost(), Problems: answer.RouteProblems})
+	}
 	if answer.Kernel != nil {
 		c.result.SuspectedLeakCount += answer.Kernel.SuspectedLeakCount
 		if answer.Kernel.HasFindings() {
@@ -265,6 +268,7 @@ func (c *check) buildResult() api.CheckResult {
 		result.Duplicates = append(result.Duplicates, api.Duplicate{Address: c.state.Plan().ToAddress(offset), Holders: holders})
 	}
 	slices.SortFunc(result.Mismatched, func(left, right api.HostKernelReport) int { return view.CompareHosts(left.Host, right.Host) })
+	slices.SortFunc(result.Misrouted, func(left, right api.HostRouteProblems) int { return view.CompareHosts(left.Host, right.Host) })
 	disagreeing := maps.Clone(c.answered)
 	maps.DeleteFunc(disagreeing, func(node hostid.Node, _ api.Host) bool { return c.differences[node] == nil })
 	result.Disagreeing, result.Alarmed, result.Unreached = disagreeing.listHosts(), c.alarmed.listHosts(), c.unreached.listHosts()
@@ -274,7 +278,7 @@ func (c *check) buildResult() api.CheckResult {
 		result.IsPlanBlocked = !deciding.IsPollQuorum(c.survey.CollectNodes())
 	}
 	result.HasUnfinishedRecovery = c.state.HasUnreleasedClosure()
-	result.HasFindings = result.HasFindings || result.HasUnfinishedRecovery
+	result.HasFindings = result.HasFindings || result.HasUnfinishedRecovery || len(result.Misrouted) > 0
 	result.HasPassed = !result.HasFindings && len(c.unreached) == 0
 	return result
 }

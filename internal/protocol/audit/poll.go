@@ -53,6 +53,9 @@ type poll struct {
 
 func (a *Auditor) startPoll(p poll) {
 	timeout := reportTimeout
+	if p.request.Probe != nil {
+		timeout = probeTimeout
+	}
 	var probe *query.Probe[report]
 	if p.survey != nil {
 		timeout, probe = ScanTimeout, &query.Probe[report]{

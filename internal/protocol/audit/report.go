@@ -47,6 +47,8 @@ type pollRequest struct {
 	// SnapshotID, if not 0, names a snapshot of the ring. The host takes it, or compares it with Bounds if that is set.
 	SnapshotID uint64      `cbor:"32,keyasint,omitempty"`
 	Bounds     *ringBounds `cbor:"33,keyasint,omitempty"`
+	// Probe is a step of a connectivity check.
+	Probe *ProbeRequest `cbor:"50,keyasint,omitempty"`
 }
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
@@ -86,6 +88,10 @@ type report struct {
 	UnknownSandboxCount int `cbor:"36,keyasint,omitempty"`
 	// Comparison answers Bounds, if the host has the snapshot.
 	Comparison *boundsComparison `cbor:"32,keyasint,omitempty"`
+	// Probe answers that of the request, unless the daemon is too old.
+	Probe *ProbeReport `cbor:"50,keyasint,omitempty"`
+	// RouteProblems accompanies the first pass of a check.
+	RouteProblems []string `cbor:"51,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -124,6 +130,8 @@ func (a *Auditor) handlePoll(from hostid.Node, request *pollRequest) error {
 // sendReport limits the requests that wait for a scan separately, so that a host whose scan hangs still answers a survey.
 func (a *Auditor) sendReport(to hostid.Node, request *pollRequest) {
 	switch {
+	case request.Probe != nil:
+		a.answerProbe(to, request)
 	case !request.needsScan():
 		a.network.Send(to, messaging.KindAuditReport, a.buildReport(request, KernelState{}))
 	case !a.awaitsScan[request.ID] && len(a.awaitsScan) < maxDelayedReportCount:
@@ -146,6 +154,9 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.needsScan() && (self.Kernel.HasFindings() || self.Kernel.SuspectedLeakCount > 0 || self.Kernel.Restriction != "") {
 		answer.Kernel = &self.Kernel
+	}
+	if request.isFirstCheckPass() && a.dataPlane.ListProblems != nil {
+		answer.RouteProblems = a.dataPlane.ListProblems()
 	}
 	if request.NeedsFleetView {
 		answer.Fleet, answer.Refusals = a.buildFleetView(self), self.Refusals

@@ -176,7 +176,7 @@ func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRou
 	}
 	isEncapsulated := gateway.IsValid() && i.isEncapsulated(path)
 	isRoutable := isEncapsulated || path.DeviceIndex != 0
-	if !isRoutable || !isResolved {
+	if !isRoutable || !isResolved || path.OutputIndex == 0 {
 		i.recordUnroutedPeer(peer)
 	}
 	if !isRoutable {
@@ -273,9 +273,13 @@ func (i *installer) listProblems() (problems []string) {
 	if len(i.unroutedPeers) > 0 {
 		example := i.unroutedPeers[slices.Min(slices.Collect(maps.Keys(i.unroutedPeers)))]
 		cause := "is not on a link of this host; use --install-routes auto, or own with a routing daemon, for hosts behind a router"
-		if !i.names.getAddress(example.Endpoint).IsValid() {
+		switch address := i.names.getAddress(example.Endpoint); {
+		case !address.IsValid():
 			cause = "has not resolved; repair DNS, or advertise an IP address"
-		} else if i.config.Mode != All {
+		case i.config.Mode == All:
+		case i.findPath(address).OutputIndex == 0:
+			cause = "has no route on this host; repair the network's configuration"
+		default:
 			cause = "is behind a router, and the VXLAN tunnel is not set up"
 		}
 		problems = append(problems, fmt.Sprintf("--install-routes cannot add routes to %d of the hosts, such as %q, whose endpoint %s %s", len(i.unroutedPeers), example.Name, example.Endpoint, cause))
