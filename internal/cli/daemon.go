@@ -87,7 +87,10 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	flags.StringVar(&config.FenceHook.Path, "fence-hook", "", "executable `file` that reports which unreachable machines are gone for good")
 	flags.DurationVar(&config.FenceHook.Timeout, "fence-hook-timeout", fencehook.DefaultTimeout, "limit on one run of the fence hook")
 	flags.StringVar(&config.MachineID, "machine-id", "", "`ID` of this machine for peers' fence hooks (default: /etc/machine-id)")
-	flags.StringVar((*string)(&config.InstallRoutes), "install-routes", "none", "`routes` to keep in the kernel: none, own (this host's CIDRs) or all (also those of hosts on its layer-2 network)")
+	flags.StringVar((*string)(&config.InstallRoutes), "install-routes", "none",
+		"`routes` to keep in the kernel: none, auto (to every host, in VXLAN unless it is on this link), vxlan (always in VXLAN), all (to the hosts on this link) or own (only this host's CIDRs)")
+	flags.Uint16Var(&config.VXLANPort, "vxlan-port", routes.DefaultVXLANPort, "UDP `port` of VXLAN; the same on every host")
+	flags.BoolVar(&config.AcceptsVXLAN, "accept-vxlan", false, "with --install-routes all or own, also accept VXLAN packets, while hosts switch modes")
 	flags.BoolVar(&config.Masquerades, "masquerade", false, "give connections that leave the cluster's blocks this host's source address")
 	flags.StringVar(&config.MetricsListen, "metrics-listen", "", "`IP:PORT` for /metrics, /healthz and /readyz")
 	flags.StringVar(&values.logLevel, "log-level", "info", "lowest `level` that is logged: debug, info, warn or error")
