@@ -12,7 +12,7 @@ import (
 func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.store.Abandoned.AddConflicts(&abandoned, i.node)
-	state := command.DriverState{HasImported: i.hasImported.Load(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
+	state := command.DriverState{HasImported: i.importHost.HasImported(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
 	for _, problem := range i.rejections.listRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
 		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)
 		state.Refusals = append(state.Refusals, audit.Refusal{Endpoint: remoteHost, Message: problem.Message})

@@ -75,7 +75,7 @@ func TestImportNeedsACompleteScanAndAnAddressForEachSandbox(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newScanFixture(t, allocator.KindImported, test.recorded)
 			f.runOnLoop(func() { f.scan = test.scan })
-			err := f.claimConfigured(test.isForced)
+			err := f.newImportHost("").ClaimConfigured(test.isForced)
 			require.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
 		})
 	}

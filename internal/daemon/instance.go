@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/importer"
 	"ringlet/internal/runtime/isolation"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/savedstate"
@@ -52,7 +53,7 @@ type instance struct {
 
 	routeInstaller routes.Reconciler
 
-	hasImported  atomic.Bool
+	importHost   *importer.Host
 	fingerprints atomic.Pointer[[]string]
 	rejections   rejectionList
 	rejectionLog rate.Sometimes
@@ -143,6 +144,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.node.Verifier.SetAliasCheck(i.isEndpointAlias)
 	i.node.Founder.SetToken(foundingToken{i})
 	i.requests = i.newRequestService()
+	i.importHost = i.newImportHost(i.config.Storage.DataDirectory)
 	if err := i.store.Replay(i.node.Restore); err != nil {
 		return err
 	}
@@ -167,7 +169,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	for _, notice := range i.describeServiceOverlaps() {
 		i.logger.Error(notice)
 	}
-	i.loadImportState()
+	i.importHost.LoadState()
 	i.resumeLeave()
 	return nil
 }
