@@ -108,7 +108,7 @@ func TestDockerStartSucceedsOnACutOffHostAfterALongDowntime(t *testing.T) {
 			require.Equal(t, "unconfirmed", local.getState())
 			err = errors.New("the driver refused the start")
 		}
-		knownbug.ExpectFailure(t, "N47", err)
+		knownbug.ExpectFailure(t, "N47", err, "the driver refused the start")
 	})
 }
 
