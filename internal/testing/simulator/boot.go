@@ -77,7 +77,7 @@ func (h *Host) Clone(image disk.Image) *Host {
 // CloneWithoutReboot is Clone for a copy of the running machine, which has its runtime directory too.
 func (h *Host) CloneWithoutReboot() *Host {
 	clone := h.Clone(h.Disk.CopyImage())
-	clone.boot.progress = h.boot.progress
+	clone.boot.progress, clone.files.hasMirror = h.boot.progress, h.files.hasMirror
 	return clone
 }
 

@@ -57,7 +57,7 @@ func (h *Host) CutPower() {
 	if h.IsAlive() {
 		h.Tracef("power off")
 		h.cluster.Network.SetPower(h.Machine, false)
-		h.boot.progress = nil
+		h.files.hasMirror = false
 		h.Crash()
 	}
 }

@@ -62,6 +62,7 @@ type Host struct {
 	log        *env.Log
 	pauseCount int
 	boot       bootState
+	files      stateFiles
 	// isRolledBack is true from a rollback of the disk until the host serves.
 	isRolledBack bool
 	isExcluded   bool
@@ -133,6 +134,10 @@ func (h *Host) Start() {
 		return
 	}
 	c := h.cluster
+	if err := h.openState(); err != nil {
+		h.Tracef("start refused: %v", err)
+		return
+	}
 	h.Tracef("start")
 	h.state = running
 	h.loop = clock.NewLoop(&c.Scheduler, h.ClockRate, h.finishEvent)

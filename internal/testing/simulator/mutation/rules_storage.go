@@ -43,6 +43,8 @@ var storageMutations = []Mutation{
 	removeStorageRule("adoption-drops-served-state", "adoption.go", "mirror.IsValid() &&", "false &&"),
 	removeStorageRule("adoption-drops-recorded-state", "adoption.go", "recorded.Sequence > 0", "false"),
 	removeProvenanceRule("replaced-disk-is-opened", "record.go", "case isOutdated && (", "case false && ("),
+	removeRule("location-record-is-ignored", Edit{"core/provenance/decide.go", ", o.checkRecord()}", "}"}),
+	removeRule("verification-outlives-boot", Edit{"core/provenance/decide.go", "d.Action == Verify || ", ""}),
 	removeProvenanceRule("covered-identity-is-opened", "record.go", "case !isSameState &&", "case false &&"),
 	removeProvenanceRule("missing-disk-takes-new-identity", "record.go", "case o.isRecordedDiskMissing() &&", "case false &&"),
 	removeStorageRule("bind-mount-counts-as-disk", "filesystem/os.go", " && !isBoundToItself(path)", ""),
