@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -205,6 +206,20 @@ func (r *run) leaveHost() {
 		if r.Random.IntN(8) > 0 {
 			host.ReleaseAll()
 		}
-		host.Leave()
+		if leave := host.Leave(); r.Random.IntN(8) == 0 {
+			r.dropHandoverProposals(host, leave.IsRunning)
+		}
 	}
+}
+
+// dropHandoverProposals keeps every peer from consenting to take the space of host, so that its drain fails.
+func (r *run) dropHandoverProposals(host *simulator.Host, isLeaving func() bool) {
+	previous := r.InterceptMessage
+	r.InterceptMessage = func(message *simulator.Message) {
+		if message.From != host || message.Kind != messaging.KindHandoverProposal {
+			message.Deliver()
+		}
+	}
+	r.RunUntil(time.Minute, func() bool { return !isLeaving() })
+	r.InterceptMessage = previous
 }

@@ -30,6 +30,8 @@ type profile struct {
 	// hasFaultyBootstrap means that init runs concurrently, among the faults.
 	hasFaultyBootstrap bool
 	hasSlowDisks       bool
+	// storedVersion, if not 0, is the cluster version of the logs from which the hosts start among the first faults.
+	storedVersion replica.Version
 }
 
 func drawProfile(seed uint64) profile {
@@ -70,6 +72,9 @@ func drawProfile(seed uint64) profile {
 	}
 	p.options.HasFastBoot = drawChoice(random, true, false)
 	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap
+	if p.options.FoundingVersion == replica.Version4 && !p.hasFaultyBootstrap && !p.options.IsMigrated {
+		p.storedVersion = drawChoice(random, 0, 0, 0, replica.Version1, replica.Version2, replica.Version3)
+	}
 	return p
 }
 

@@ -63,6 +63,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r.injectFaults()
 	r.healFaults()
 	r.requireRecovery()
+	r.survivor.Counters.Increment(fmt.Sprintf("schedule.version_%d_to_%d", r.options.FoundingVersion, r.survivor.Node.Replica.Version()))
 	return result
 }
 
@@ -82,6 +83,10 @@ func (r *run) createHosts() {
 		if r.options.IsMigrated {
 			r.shareGateway()
 		}
+	}
+	if r.storedVersion != 0 {
+		r.survivor.Counters.Increment("schedule.state_migrated")
+		r.MigrateFrom(r.storedVersion)
 	}
 }
 
