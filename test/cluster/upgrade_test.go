@@ -147,7 +147,8 @@ func TestDaemonOfTheThirdReleaseIsRefused(t *testing.T) {
 	for _, host := range f.Hosts()[:3] {
 		f.upgradeHost(host)
 	}
-	const refusal = `the daemon of host "a4" supports only cluster version 3`
+	// Whichever daemon accepts the link words the refusal.
+	const refusal = `the daemon of host "a4" supports only`
 	f.waitForOutput(upgraded, refusal, "status")
 	f.waitForOutput(outdated, refusal, "status")
 	f.waitForOutput(upgraded, "The cluster version is 4.", "cluster-version")

@@ -97,7 +97,7 @@ func TestLostIdentityIsNotReclaimedWhileItsContainersRun(t *testing.T) {
 	})
 }
 
-func TestRebootAtClusterVersion1LeaksNothing(t *testing.T) {
+func TestRebootAfterTheMigrationOfVersion1LeaksNothing(t *testing.T) {
 	runIsolated(t, nil, func() {
 		const name = "a-1"
 		host := newHost(t, nil, slices.Concat(fastCollection, []string{"--cidr", "10.32.0.0/23", "--name", name, "--listen", "127.0.0.1:0"})...)
@@ -106,7 +106,7 @@ func TestRebootAtClusterVersion1LeaksNothing(t *testing.T) {
 		host.startDaemon()
 		host.runRinglet("confirm-state")
 		host.waitUntilServing()
-		require.Contains(t, host.runRinglet("cluster-version"), "The cluster version is 1.")
+		require.Contains(t, host.runRinglet("cluster-version"), "The cluster version is 4.")
 		const id = "cni/pods/vanished/eth0"
 		host.runRinglet("allocate", id)
 		host.restartDaemon()

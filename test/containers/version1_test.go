@@ -39,7 +39,8 @@ func TestLostMirrorAtClusterVersion1IsNoReboot(t *testing.T) {
 func TestMigrationKeepsTheEarlierBootOfVersion1Allocations(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startVersion1Host(t, "00000000-0000-4000-8000-000000000002")
-		host.restartDaemon()
+		host.stopWithSignal(os.Kill)
+		host.startDaemon()
 		host.runRinglet("confirm-state")
 		waitUntil(t, "the allocation is collected", func() bool { return host.listAllocations()[version1ID] == "" })
 	})

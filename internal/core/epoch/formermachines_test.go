@@ -46,7 +46,7 @@ func TestMachineIDOfAnyFormerMemberIsShared(t *testing.T) {
 	if !FindSharedMachineIDs([]*Epoch{replaceOnlyMember(createEpochAfterDepartures(HistoryLength+1000), "m0")})["m0"] {
 		err = errors.New("the machine ID of the first member is not shared")
 	}
-	knownbug.ExpectFailure(t, "N4", err)
+	knownbug.ExpectFailure(t, "N4", err, "the machine ID of the first member is not shared")
 }
 
 func TestRecordedMachineIDStaysSharedWithoutAFormerMember(t *testing.T) {

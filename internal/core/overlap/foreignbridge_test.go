@@ -20,5 +20,5 @@ func TestBridgeOfAnotherAllocatorWithTheBlocksGatewayIsAFinding(t *testing.T) {
 	if len(overlap.ComputeAddition(nil, block.NewPlan(addresses)).FindOverlaps(network)) == 0 {
 		err = errors.New("the bridge is no finding")
 	}
-	knownbug.ExpectFailure(t, "N86", err)
+	knownbug.ExpectFailure(t, "N86", err, "the bridge is no finding")
 }

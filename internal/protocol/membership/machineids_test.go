@@ -61,5 +61,5 @@ func TestMistakenReportJustBeforeAnOutageIsNoEvidence(t *testing.T) {
 	if getEpoch(sites[0][0]).IsFencedOrRetired(id) {
 		err = errors.New("a running host was reclaimed")
 	}
-	knownbug.ExpectFailure(t, "K12", err)
+	knownbug.ExpectFailure(t, "K12", err, "a running host was reclaimed")
 }

@@ -57,7 +57,7 @@ func TestHostVotesAgainAfterACrashDuringItsLeave(t *testing.T) {
 func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
 	cluster, leaver := createBorrowedVoter(t)
 	cluster.IsolateSite("b")
-	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err)
+	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err, "the host has not left: no quorum")
 }
 
 func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
@@ -78,7 +78,7 @@ func TestLeaveThatIsCutOffReportsItsOutcome(t *testing.T) {
 	err := call.Wait().Err
 	cluster.Heal()
 	require.True(t, cluster.RunUntil(time.Minute, func() bool { return getEpoch(sites[0][0]).IsRetired(id) }))
-	knownbug.ExpectFailure(t, "K20", err)
+	knownbug.ExpectFailure(t, "K20", err, "its site has not recorded that")
 }
 
 func TestMistypedIdentityIsRefused(t *testing.T) {

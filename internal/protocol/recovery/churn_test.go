@@ -101,7 +101,7 @@ func TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine(t *testing.T) {
 	for _, hourlyCount := range []int{720, 3600} {
 		c := loseSiteUnderChurn(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/22"}, hourlyCount, 8*time.Second, 14, 14, 20)
 		err := c.runRecovery().Err
-		knownbug.ExpectFailure(t, "K24, K1", err)
+		knownbug.ExpectFailure(t, "K24, K1", err, "the recovery did not finish")
 		require.ErrorIs(t, err, simulator.ErrRecoveryIncomplete)
 		c.isStopped = true
 		c.cluster.RunFor(time.Minute)

@@ -9,13 +9,14 @@ import (
 
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
 // startClusterWithCrashedHost returns a crashed host whose log has releases of addresses that its peers now own.
-func startClusterWithCrashedHost(t *testing.T, version replica.Version) (*simulator.Cluster, *simulator.Host) {
+func startClusterWithCrashedHost(t *testing.T, storedVersion replica.Version) (*simulator.Cluster, *simulator.Host) {
 	t.Helper()
-	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, FoundingVersion: version})
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, FoundingVersion: max(storedVersion, replica.MinPeerVersion)})
 	cluster.AddHosts("a", 3)
 	cluster.Bootstrap()
 	cluster.RunFor(refilltest.SettleTime)
@@ -26,6 +27,9 @@ func startClusterWithCrashedHost(t *testing.T, version replica.Version) (*simula
 		cluster.RunFor(3 * time.Second)
 	}
 	restarted.Crash()
+	if storedVersion < replica.MinPeerVersion {
+		cluster.MigrateFrom(storedVersion)
+	}
 	cluster.RunFor(time.Minute)
 	return cluster, restarted
 }
@@ -45,10 +49,7 @@ func TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 }
 
 func requireIdleHostCollectsNoSpace(t *testing.T, storedVersion replica.Version) {
-	cluster, restarted := startClusterWithCrashedHost(t, replica.Version4)
-	if storedVersion < replica.Version4 {
-		cluster.MigrateFrom(storedVersion)
-	}
+	cluster, restarted := startClusterWithCrashedHost(t, storedVersion)
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
 	require.Less(t, restarted.Node.Allocator.Counts().Owned, 128)
@@ -62,8 +63,8 @@ func requireIdleHostCollectsNoSpace(t *testing.T, storedVersion replica.Version)
 	require.Equal(t, 240, restarted.AllocateMany(240))
 }
 
-func checkStartsDuringASlowSearch(t *testing.T, version replica.Version) error {
-	cluster, restarted := startClusterWithCrashedHost(t, version)
+func checkStartsDuringASlowSearch(t *testing.T, storedVersion replica.Version) error {
+	cluster, restarted := startClusterWithCrashedHost(t, storedVersion)
 	restarted.Kernel.IsSearchPending = true
 	restarted.Start()
 	for startCount := 1; startCount <= 20; startCount++ {
@@ -78,6 +79,10 @@ func checkStartsDuringASlowSearch(t *testing.T, version replica.Version) error {
 
 func TestStartsCollectNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 	require.NoError(t, checkStartsDuringASlowSearch(t, replica.MaxVersion))
+}
+
+func TestStartsCollectNoSpaceDuringASlowDescriptorSearchAfterAMigration(t *testing.T) {
+	knownbug.ExpectFailure(t, "N340", checkStartsDuringASlowSearch(t, replica.Version3), "addresses, and has served")
 }
 
 func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {

@@ -58,35 +58,47 @@ func TestRestartedHostIsCountedAgain(t *testing.T) {
 	require.InDelta(t, 1021, cluster.Hosts[0].Node.Refill.EstimateFreeCount(host.ID().Domain), 5)
 }
 
+// shrinkFragmentedRing fragments the ring of 8 hosts, releases every address, and measures the ring at rest.
+func shrinkFragmentedRing(t *testing.T, seed uint64) (rangeCount, cidrCount int) {
+	t.Logf("seed %d", seed)
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/20"}, 4, 3, 1)
+	for offset := block.Offset(5); offset < 4090; offset += 10 {
+		cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
+	}
+	cluster.RunFor(2 * time.Second)
+	state := cluster.Hosts[0].Node.Replica.Ring()
+	require.Greater(t, state.CountRanges(), 650)
+	for _, host := range cluster.Hosts {
+		host.ReleaseAll()
+	}
+	refilltest.RequireQuiescence(t, cluster)
+	for _, host := range cluster.Hosts {
+		requireNoReturnableRange(t, cluster, host)
+		cidrCount += len(host.Node.Allocator.CopySpace().Owned.ListAligned())
+	}
+	require.Empty(t, cluster.ExplainStrandedSpace())
+	return state.CountRanges(), cidrCount
+}
+
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
-	hostCount, rangeCount, cidrCount := 0, 0, 0
+	const seedCount, maxRangeCount, maxCIDRCount = 10, 3 * 8, 5 * 8
+	totalRangeCount, totalCIDRCount := 0, 0
 	var violation error
-	runOnSeeds(t, 10, "10.32.0.0/20", []int{4, 3, 1}, func(t *testing.T, cluster *simulator.Cluster) {
-		for offset := block.Offset(5); offset < 4090; offset += 10 {
-			cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
+	// The first seedCount seeds give the means. Few seeds exceed a limit, so later ones run until one has.
+	for seed := uint64(1); seed <= seedCount || (violation == nil && seed <= 20*seedCount); seed++ {
+		rangeCount, cidrCount := shrinkFragmentedRing(t, seed)
+		if seed <= seedCount {
+			totalRangeCount, totalCIDRCount = totalRangeCount+rangeCount, totalCIDRCount+cidrCount
 		}
-		cluster.RunFor(2 * time.Second)
-		state := cluster.Hosts[0].Node.Replica.Ring()
-		require.Greater(t, state.CountRanges(), 650)
-		for _, host := range cluster.Hosts {
-			host.ReleaseAll()
+		if rangeCount > maxRangeCount || cidrCount > maxCIDRCount {
+			violation = fmt.Errorf("seed %d: 8 hosts have %d ranges and %d CIDRs, expected at most %d and %d",
+				seed, rangeCount, cidrCount, maxRangeCount, maxCIDRCount)
 		}
-		refilltest.RequireQuiescence(t, cluster)
-		previousCIDRCount := cidrCount
-		hostCount, rangeCount = hostCount+len(cluster.Hosts), rangeCount+state.CountRanges()
-		for _, host := range cluster.Hosts {
-			requireNoReturnableRange(t, cluster, host)
-			cidrCount += len(host.Node.Allocator.CopySpace().Owned.ListAligned())
-		}
-		if state.CountRanges() > 3*len(cluster.Hosts) || cidrCount-previousCIDRCount > 5*len(cluster.Hosts) {
-			violation = fmt.Errorf("%s: 8 hosts have %d ranges and %d CIDRs, expected at most 24 and 40", t.Name(), state.CountRanges(), cidrCount-previousCIDRCount)
-		}
-		require.Empty(t, cluster.ExplainStrandedSpace())
-	})
-	knownbug.ExpectFailure(t, "K29", violation)
+	}
+	knownbug.ExpectFailure(t, "K29", violation, "expected at most 24 and 40")
 	// The order of the returns decides which large ranges end between those of other sites, where they stay.
-	require.LessOrEqual(t, rangeCount, 3*hostCount)
-	require.LessOrEqual(t, cidrCount, 5*hostCount)
+	require.LessOrEqual(t, totalRangeCount, maxRangeCount*seedCount)
+	require.LessOrEqual(t, totalCIDRCount, maxCIDRCount*seedCount)
 }
 
 func computeMeanFree(hosts []*simulator.Host) (mean float64) {

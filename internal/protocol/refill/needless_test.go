@@ -163,7 +163,7 @@ func TestFirstBurstAfterDisksBecomeVerySlowIsServed(t *testing.T) {
 		if count := startBurstOnSlowDisks(cluster, 550*time.Millisecond); count > 0 {
 			violation = fmt.Errorf("%d starts were refused beside free addresses", count)
 		}
-		knownbug.ExpectFailure(t, "K17, N178", violation)
+		knownbug.ExpectFailure(t, "K17, N178", violation, "starts were refused beside free addresses")
 	})
 }
 
@@ -187,5 +187,5 @@ func TestBurstBeyondTheSitesSpaceIsServedInTime(t *testing.T) {
 	if latency := cluster.Now() - startedAt; latency > 10*time.Millisecond {
 		violation = fmt.Errorf("the slowest start took %s", latency)
 	}
-	knownbug.ExpectFailure(t, "K34", violation)
+	knownbug.ExpectFailure(t, "K34", violation, "the slowest start took")
 }

@@ -60,5 +60,5 @@ func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
 			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
 		}
 	}
-	knownbug.ExpectFailure(t, "K28", violation)
+	knownbug.ExpectFailure(t, "K28", violation, "refused beside free addresses 5 s after the load")
 }

@@ -23,7 +23,7 @@ func TestRefillOutlastsTwoSlowSyncs(t *testing.T) {
 		if count := startCount - cluster.Hosts[0].AllocateMany(startCount); count > 0 {
 			violation = fmt.Errorf("%d of %d starts were refused beside free addresses", count, startCount)
 		}
-		knownbug.ExpectFailure(t, "K29", violation)
+		knownbug.ExpectFailure(t, "K29", violation, "starts were refused beside free addresses")
 	})
 }
 
@@ -52,6 +52,6 @@ func TestDiskThatHangsJustAfterAnOrderLeavesThePeersTheirSpace(t *testing.T) {
 		if count := 100 - cluster.Hosts[0].AllocateMany(100); count > 0 {
 			violation = fmt.Errorf("%d of 100 starts were refused beside the addresses that %s cannot use", count, hung)
 		}
-		knownbug.ExpectFailure(t, "N89", violation)
+		knownbug.ExpectFailure(t, "N89", violation, "starts were refused beside the addresses that")
 	})
 }

@@ -35,7 +35,7 @@ func TestSiteReclaimsOnceARebootedVoterRestoresItsQuorum(t *testing.T) {
 			s.Positive(countOwned(b[0], destroyedID))
 			stall = errors.New(s.ExplainStrandedSpace())
 		}
-		knownbug.ExpectFailure(t, "N218", stall)
+		knownbug.ExpectFailure(t, "N218", stall, "is not retired in epoch")
 		late := s.AddHost("b")
 		s.requireServing(late)
 		s.Equal(b[0].ID().Domain, late.ID().Domain)

@@ -214,7 +214,7 @@ func TestReclaimWaitsForAnAdmissionThatSeveralRestoredVotersHaveLost(t *testing.
 		d.shouldDrop = nil
 		d.RunFor(promisedTimeout)
 		d.reclaimHost(voters[2], donor)
-	}))
+	}), "supersedes it")
 }
 
 // The two voters see exactly what they would after a reboot of one and the death of the third.
@@ -224,7 +224,7 @@ func TestRestoredVoterAndAnOutdatedOneDecideNoEpochAgain(t *testing.T) {
 			d.waitForState(d.a[1], d.a[2].ID(), epoch.Suspended)
 			return nil
 		})
-	}))
+	}), "stored a second value for epoch")
 }
 
 // The restored host sees exactly what it would after a reboot, had no host joined.
@@ -237,5 +237,5 @@ func TestRestoredOnlyVoterDecidesNoEpochAgain(t *testing.T) {
 		d.RunFor(settleTime)
 		d.AddHost("a")
 		d.RunFor(promisedTimeout)
-	}))
+	}), "stored a second value for epoch")
 }

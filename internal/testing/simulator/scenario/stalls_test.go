@@ -32,7 +32,7 @@ func TestSuspendedHostDonatesWithoutAQuorum(t *testing.T) {
 	s.Isolate(requester, donor)
 	donor.Start()
 	refusal := s.requestBeside(requester, donor)
-	knownbug.ExpectFailure(t, "N91", refusal)
+	knownbug.ExpectFailure(t, "N91", refusal, "is suspended, and gives none until")
 	s.ErrorContains(refusal, `its peer "a-4" is suspended`)
 }
 
@@ -45,7 +45,7 @@ func TestSurvivorDonatesBeforeTheRelease(t *testing.T) {
 	simulator.DestroyHosts(c[2:]...)
 	s.Equal([]string{"c"}, a[0].CloseUnreachableDomains().Wait().Result.ClosedSites)
 	refusal := s.requestBeside(c[0], c[1])
-	knownbug.ExpectFailure(t, "K19", refusal)
+	knownbug.ExpectFailure(t, "K19", refusal, "its space is locked until")
 	s.ErrorContains(refusal, "a lost site has been closed; its space is locked until `ringlet recover")
 }
 
@@ -68,7 +68,7 @@ func TestHostRetiresAlthoughAnotherDiesInEveryRound(t *testing.T) {
 		s.Greater(s.Now()-startedAt, promisedTimeout)
 		stall = fmt.Errorf("the first host is not retired after %s", (s.Now() - startedAt).Round(time.Second))
 	}
-	knownbug.ExpectFailure(t, "K24", stall)
+	knownbug.ExpectFailure(t, "K24", stall, "the first host is not retired")
 	s.requireRecovery()
 }
 
