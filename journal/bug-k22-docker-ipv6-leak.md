@@ -19,3 +19,5 @@ The list was first written only at a stop, so a kill lost it. It is now written 
 The leaks still stay if an older release runs in between. No fix exists for that: it saves nothing for a repeated request, so a sandbox that has returned equals one that is gone. A kill between the replacement of the mirror and the update of the list, at a start or a snapshot, leaves the same files as that. Raising the version ends the problem. `TestVersion1RestartRemembersTheBootOfAnAllocation` is the expected failure.
 
 The row that a leaving joiner stranded had been fixed in commit 6d303ef, after the note that listed it.
+
+**Ended.** No cluster runs at version 1 now ([minimum cluster version](minimum-cluster-version.md)). The migration gives the allocations of such a log the boot in `last-boot`, once, and the list is deleted (`TestMigrationKeepsTheEarlierBootOfVersion1Allocations`). Without that file they count as those of the current boot, so a leak among them lasts until the next reboot.

@@ -15,3 +15,5 @@
 The earlier release's `reset` also leaves the file. So the file has the number of the latest reset's archive, and a start that finds a later one deletes it: `TestResetDuringARollbackDiscardsInheritedAllocations`.
 
 **Expected to fail.** `TestInheritedAllocationOfAnAddedBlockSurvivesARollback`.
+
+**Ended.** The oldest release to which a host can roll back is now 4c224661, which knows the record. `TestInheritedAllocationOfAnAddedBlockSurvivesARollback` asserts that the allocation survives.

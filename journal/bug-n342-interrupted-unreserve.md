@@ -21,3 +21,5 @@
 **Still open.** Below cluster version 4, a voter may run a release that starts no round for a change that is in effect. `TestReserveOutlastsAnInterruptedUnreserveBelowVersion4` is expected to fail.
 
 If that wait fails, the driver still accepts the address. A cut-off host has the same inputs with and without an undecided `unreserve`, so its only alternative is to refuse always. A new host could then start no container on that network for a whole split, which is worse than this bug. `TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest` is expected to fail.
+
+**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](minimum-cluster-version.md)), so only the case of the Docker driver remains.

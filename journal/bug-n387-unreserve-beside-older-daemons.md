@@ -13,3 +13,5 @@
 **Test.** `TestEarlierReleaseCannotApproveTheEndOfASharedReservation`.
 
 **Cost.** In a migrated cluster, an upgraded host cannot end a static reservation until every reachable daemon is upgraded.
+
+**Ended.** A daemon older than 4c224661 is no longer a peer ([minimum cluster version](minimum-cluster-version.md)). The check of older daemons and the expected failure are deleted.

@@ -15,3 +15,5 @@
 **Cost.** After such a recovery, a request can name the unmarked gateway until a claim arrives, as N187 describes. A restart of the sharing host's daemon already had that effect.
 
 **Still open.** The second fix also accepted an address that was only presumed to be shared after a restart, which caused [N424](bug-n424-presumed-shared-virtual-ip.md). Without that, the restarted daemon cannot tell such a gateway from a virtual IP, and `recover` is refused. `TestRecoveryFinishesAfterARestartBesideAGatewayThatAContainerGot` replays seed 688072564 as an expected failure.
+
+**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](minimum-cluster-version.md)), and the seed passes. What remains is a container that has a gateway whose reservation has no mark (`TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover`).

@@ -1,4 +1,4 @@
-# N427: an inherited allocation blocks `reclaim` after several restores (open)
+# N427: an inherited allocation blocks `reclaim` after several restores
 
 **Found by.** The campaign, on seed 687400379 at commit 6b6a59a3. A model read the trace. It was not reproduced on real daemons.
 
@@ -9,3 +9,5 @@
 **Not tried.** No fix was attempted. It would loosen a guard, and no time was left to test that.
 
 **Test.** `TestReclaimFinishesAfterSeveralRestoresWithAnInheritedAllocation` replays the seed as an expected failure.
+
+**Ended.** The seed ran at cluster version 3, where a listed allocation still blocked the reclaim. No cluster runs at that version now ([minimum cluster version](minimum-cluster-version.md)), and the seed passes at version 4.
