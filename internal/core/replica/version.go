@@ -36,8 +36,6 @@ type Feature Version
 
 // The table of features, which docs/internals/architecture.md repeats. A feature of MinPeerVersion needs no entry.
 const (
-	// FeatureChangeCounts makes peers remember each host's change count, and a rebooted host ask its witnesses.
-	FeatureChangeCounts = Feature(Version4)
 	// FeatureEndedReservations lists in the address plan the nested reservations that have ended.
 	FeatureEndedReservations = Feature(Version5)
 	// FeatureLoggedClaims makes a host log a static request for another host's address before it asks that host.
