@@ -149,7 +149,7 @@ func TestReleasedAddressOfAGuestWithItsTapInAnotherNamespaceStaysGated(t *testin
 		if newCommand(host.formatCommand("allocate", "next", "--address", address)...).Run() == nil {
 			err = errors.New("the address was allocated again")
 		}
-		knownbug.ExpectFailure(t, "K13", err)
+		knownbug.ExpectFailure(t, "K13", err, "the address was allocated again")
 	})
 }
 
