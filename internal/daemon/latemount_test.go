@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -49,6 +50,7 @@ func TestLateMountKeepsTheAllocationsOfBothStates(t *testing.T) {
 	_, err := host.Allocate(t.Context(), "refused", netip.Addr{})
 	daemontest.RequireCode(t, api.StorageFailed, err)
 	require.ErrorContains(t, err, "holds another state")
+	require.NotContains(t, fmt.Sprint(host.GetOverview().Notices), "was restored")
 	require.ErrorIs(t, host.StopWithResult(), provenance.ErrOtherState)
 	require.ErrorContains(t, savedstate.Adopt(host.Config.Storage), "holds 1 allocations")
 

@@ -33,7 +33,7 @@ func observeRestart() Observations {
 	}
 }
 
-// TestDecisionTable has the rows of the table in docs/internals/storage.md.
+// TestDecisionTable follows the table in docs/internals/storage.md.
 func TestDecisionTable(t *testing.T) {
 	missing, moved := Copy{Cause: CauseMissing}, Copy{Cause: CauseMoved, StateID: stateID, Sequence: 100}
 	for name, row := range map[string]struct {
@@ -154,7 +154,7 @@ func TestRecordAdmitsOnlyCopiesWithEveryLocalEntry(t *testing.T) {
 			default:
 				o := Observations{Location: onDisk, Data: found.Copy, Record: record}
 				decision := Decide(o)
-				isAdopted := decision.Action == Refuse && random.IntN(2) == 0 && CheckAdoption(o, found.Copy, Copy{}) == nil
+				isAdopted := decision.Action == Refuse && random.IntN(2) == 0 && CheckAdoption(o, found.Copy) == nil
 				if decision.Action == Refuse && !isAdopted {
 					require.NotSame(t, inUse, found, "seed %d", seed)
 					require.ErrorIs(t, decision.Err, ErrUnmounted)

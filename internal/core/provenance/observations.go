@@ -41,6 +41,8 @@ type Observations struct {
 	Usage Usage
 	// Record is zero if the host has no location record.
 	Record Record
+	// Recorded is the state file at Record.ResolvedPath. It is zero if that is the path of Data.
+	Recorded Copy
 	// RecordPath is the path of the location record, for messages.
 	RecordPath string
 	// RecordError is the reason why an existing location record is unusable, or nil.

@@ -19,9 +19,8 @@ func CheckReset(o Observations) error {
 }
 
 // CheckAdoption refuses to make candidate the state in use if it is unreadable or known to be outdated.
-// recorded is the copy at Record.ResolvedPath, or zero if that is the data directory.
-func CheckAdoption(o Observations, candidate, recorded Copy) error {
-	record := o.Record
+func CheckAdoption(o Observations, candidate Copy) error {
+	record, recorded := o.Record, o.Recorded
 	isSameState := candidate.StateID == record.StateID
 	isFromRecordedCopy := isSameState && candidate.SourceMarkerBirth == record.MarkerBirth
 	mountErr := CheckMounted(o.Usage, o.Location)

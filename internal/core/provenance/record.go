@@ -98,15 +98,19 @@ func (o Observations) checkRecord() error {
 	case o.isRecordedDiskMissing() && (!data.IsUsable() || !isSameState || isOutdated || needsAdoption):
 		return o.explainMissingDisk()
 	case isOutdated && (data.IsUsable() || data.Cause == CauseStale):
-		return o.explainOtherCopy("an earlier copy of the state", "If that one is lost, run "+advice.ResetLostDiskCommand+
-			"; or, only if no container has started since and the host reaches its peers, delete "+o.RecordPath)
+		return o.explainOtherCopy("an earlier copy of the state",
+			"If that one is lost, run "+advice.ResetLostDiskCommand+
+				"; or, only if no container has started since and the host reaches its peers, delete "+o.RecordPath)
 	case needsAdoption && data.IsUsable():
 		return o.explainOtherCopy("the state from before an adoption",
 			"Only if no daemon has run on the adopted copy, undo the move with "+advice.AdoptStateCommand)
 	case !isSameState && data.IsUsable() && !isRecordedDirectory:
-		return o.explainOtherCopy("the state of another identity", "To change to this state, run "+advice.AdoptStateCommand)
+		return o.explainOtherCopy("the state of another identity",
+			"To change to this state, run "+advice.AdoptStateCommand)
+	case data.Cause == CauseMissing && o.Recorded.StateID == record.StateID && record.StateID != 0:
+		return o.explainOtherCopy("no state", "To join as a new host, run "+advice.ResetCommand)
 	}
-	// An empty or unusable directory on the recorded mount is a lost state, or a replaced disk.
+	// What remains is the copy in use, a successor of it, or a state that is lost, damaged or moved.
 	return nil
 }
 

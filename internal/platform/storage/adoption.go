@@ -81,15 +81,16 @@ func (a *Adoption) planSteps(options Options) error {
 		return err
 	}
 	current := found.DataFiles
-	isEmpty := current.IsFileMissing || ((current.IsUsable() || current.Cause == provenance.CauseMoved) && current.Sequence == 0)
+	isReadable := current.IsUsable() || current.Cause == provenance.CauseMoved
+	isEmpty := current.IsFileMissing || (isReadable && current.Sequence == 0)
 	switch {
 	case archivePath == "":
 	case options.ArchiveName != "" || isEmpty,
 		w.hasServedInPlaceOf(current, archivePath) && !mayHaveAllocated(current.Contents, options):
 		return a.planArchive(found, archivePath)
 	case current.IsUsable():
-		return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the state in %s "+
-			"is the one that you moved, and is no clone of another host, add `--set-aside %s`",
+		return fmt.Errorf("%w: the current state needs no adoption, so start the daemon to keep it; only if the "+
+			"state in %s is the one that you moved, and is no clone of another host, add `--set-aside %s`",
 			ErrAmbiguousAdoption, archivePath, filepath.Base(archivePath))
 	default:
 		// A repeated call must not go on to adopt an older archive.
@@ -127,14 +128,11 @@ func (a *Adoption) planArchive(found statedir.Findings, archivePath string) erro
 	return err
 }
 
-// selectState checks candidate, which is in directory, and lists the states outside the data directory that it replaces.
+// selectState checks candidate, which is in directory, and lists the states outside the data directory that it
+// replaces.
 func (a *Adoption) selectState(found statedir.Findings, candidate statedir.Inspection, directory string) error {
-	w := a.writer
-	var recorded statedir.Inspection
-	if path := found.Record.ResolvedPath; path != "" && path != found.Location.ResolvedPath {
-		recorded, _ = w.InspectState(path) // An unreadable state has no entries.
-	}
-	if err := provenance.CheckAdoption(found.Observations, candidate.Copy, recorded.Copy); err != nil {
+	w, recorded := a.writer, found.RecordedFiles
+	if err := provenance.CheckAdoption(found.Observations, candidate.Copy); err != nil {
 		return fmt.Errorf("cannot adopt the state in %s: %w", directory, err)
 	}
 	a.Adopted = candidate.Contents.VisitEntries
@@ -147,7 +145,8 @@ func (a *Adoption) selectState(found statedir.Findings, candidate statedir.Inspe
 	if mirror.IsValid() && (isOtherIdentity || isFork) {
 		a.Replaced = append(a.Replaced, ReplacedState{found.MirrorContents.VisitEntries, found.Usage.Path})
 		a.steps = append(a.steps, func() error {
-			return w.archiveMirror(found.MirrorContents, provenance.CauseDisplaced, "the operator adopted the state in "+directory)
+			return w.archiveMirror(found.MirrorContents, provenance.CauseDisplaced,
+				"the operator adopted the state in "+directory)
 		})
 	}
 	return nil
@@ -195,7 +194,8 @@ func (w *writer) rebindState(adopted statedir.Inspection, record provenance.Reco
 	if err := w.DiscardVerification(); err != nil {
 		return err
 	}
-	if err := w.rewriteState(splitState(adopted.Contents).continueAt(record.FindStartSequence(adopted.Copy))); err != nil {
+	state := splitState(adopted.Contents).continueAt(record.FindStartSequence(adopted.Copy))
+	if err := w.rewriteState(state); err != nil {
 		return err
 	}
 	return w.removeMirror()

@@ -223,11 +223,10 @@ func TestMirrorOfAnotherDataDirectoryIsIgnored(t *testing.T) {
 	killStore(first.store)
 	second := &testHost{t: t, options: first.options}
 	second.options.DataDirectory += "2"
+	second.options.LocationDirectory = ""
 	second.openStore(Fresh)
 	second.saveEntries(9)
 	killStore(second.store)
-	first.requireOpenFails(provenance.ErrOtherState)
-	require.NoError(t, os.Remove(first.getRecordPath()))
 	first.openStore(IntactWithoutMirror)
 }
 

@@ -308,3 +308,29 @@ func TestCommandsCreateNoLocationRecord(t *testing.T) {
 	require.NoError(t, Reset(host.options))
 	require.NoDirExists(t, host.options.LocationDirectory)
 }
+
+// The setting data-dir was mistyped, or its edit after a move was lost.
+func TestEmptyDirectoryAtAnotherPathNeedsAReset(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	mistaken := &testHost{t: t, options: host.options}
+	mistaken.options.DataDirectory += "2"
+	mistaken.requireOpenFails(provenance.ErrOtherState)
+	host.openStore(Intact)
+	host.rebootMachine()
+	mistaken.options.Machine = host.options.Machine
+	mistaken.requireOpenFails(provenance.ErrOtherState)
+
+	require.NoError(t, Reset(mistaken.options))
+	mistaken.openStore(Fresh)
+	killStore(mistaken.store)
+	host.requireOpenFails(provenance.ErrOtherState)
+}
+
+func TestLocationDirectoryOnATmpfsIsReported(t *testing.T) {
+	options := createMemoryOptions(crashfs.New(1))
+	options.LocationDirectory = crashfs.VolatileDirectory + "/secrets"
+	host := &testHost{t: t, options: options}
+	host.openStore(Fresh)
+	require.ErrorContains(t, host.store.Directories().GetRecordError(), "is on a tmpfs")
+}

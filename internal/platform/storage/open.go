@@ -40,6 +40,8 @@ type Recovery struct {
 	Reason string
 	// Path is the directory to which the old files were moved, if any were.
 	Path string
+	// IsSuspended means that the store runs the mirror's state, but has not written it to the data directory.
+	IsSuspended bool
 }
 
 // Open locks the directories, validates the state, and repairs or archives
@@ -74,7 +76,8 @@ func Open(options Options) (*Store, Recovery, error) {
 	store.durableSequence.Store(state.Sequence)
 	store.promisedSequence.Store(state.Sequence)
 	if recovered.writeError != nil {
-		w.Logger.Error("cannot write the state; changes fail until that succeeds", "error", store.recordFailure(recovered.writeError))
+		w.Logger.Error("cannot write the state; changes fail until that succeeds", "error",
+			store.recordFailure(recovered.writeError))
 	}
 	store.requestSnapshotLocked()
 	go store.serveFlushRequests()
@@ -126,7 +129,7 @@ func (w *writer) applyDecision(found statedir.Findings, decision provenance.Deci
 		recovered.Outcome = RestoredFromMirror
 		recovered.Path, recovered.writeError = w.restoreFromMirror(recovered.state, decision)
 	case provenance.Suspend:
-		recovered.Outcome, recovered.writeError = RestoredFromMirror, decision.Err
+		recovered.Outcome, recovered.IsSuspended, recovered.writeError = RestoredFromMirror, true, decision.Err
 	default:
 		panic(fmt.Sprintf("storage: unexpected action %q", decision.Action))
 	}
@@ -147,7 +150,9 @@ func (w *writer) restoreFromMirror(state stateFrames, decision provenance.Decisi
 }
 
 // startWithoutMirror carries out provenance.Verify and provenance.Create, and completes recovered.
-func (w *writer) startWithoutMirror(found statedir.Findings, decision provenance.Decision, recovered *recoveredState) error {
+func (w *writer) startWithoutMirror(
+	found statedir.Findings, decision provenance.Decision, recovered *recoveredState,
+) error {
 	err := w.DiscardVerification()
 	recovered.Outcome = Fresh
 	if err == nil && decision.ArchiveData != "" {
@@ -172,7 +177,8 @@ func (w *writer) startWithoutMirror(found statedir.Findings, decision provenance
 
 	recovered.Outcome = IntactWithoutMirror
 	recovered.state = splitState(found.DataFiles.Contents).continueAt(decision.Sequence)
-	if recovered.writeError = w.resumeState(found.DataFiles, recovered.state); recovered.writeError == nil {
+	recovered.writeError = w.resumeState(found.DataFiles, recovered.state)
+	if recovered.writeError == nil {
 		return nil
 	}
 	// A store that cannot write may only yield what is on the device.

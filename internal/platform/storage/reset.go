@@ -38,7 +38,8 @@ func checkReset(d *statedir.Directories, isDefaultDirectory bool) error {
 	}
 	names, err := d.FileSystem.ListDirectory(d.DataDirectory)
 	if err == nil && len(names) == 0 && found.Usage.Path != d.DataDirectory && !found.Mirror.IsOwn() {
-		return fmt.Errorf("nothing was reset, because no daemon has used %s; pass the daemon's --data-dir", d.DataDirectory)
+		return fmt.Errorf("nothing was reset, because no daemon has used %s; pass the daemon's --data-dir",
+			d.DataDirectory)
 	}
 	return nil
 }

@@ -29,7 +29,8 @@ func (s stateFrames) continueAt(sequence uint64) stateFrames {
 		return s
 	}
 	// A tail without entries is not written, so the snapshot frame has to carry the sequence.
-	return stateFrames{s.id, logformat.Frame{Sequence: sequence, Entries: s.joinEntries()}, logformat.Frame{Sequence: sequence}}
+	return stateFrames{s.id, logformat.Frame{Sequence: sequence, Entries: s.joinEntries()},
+		logformat.Frame{Sequence: sequence}}
 }
 
 func (s stateFrames) joinEntries() []byte { return slices.Concat(s.snapshot.Entries, s.tail.Entries) }

@@ -48,7 +48,8 @@ func loadAbandonedList(runtimeDirectory string, logger *slog.Logger) *AbandonedL
 		err = json.Unmarshal(encoded, &list.byID)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Error("cannot read the abandoned allocations; their conflicts will not be reported", "path", list.path, "error", err)
+		logger.Error("cannot read the abandoned allocations; their conflicts will not be reported", "path", list.path,
+			"error", err)
 	}
 	return list
 }
@@ -70,7 +71,8 @@ func (l *AbandonedList) RemoveAllocation(id string) {
 	if _, found := l.byID[id]; found {
 		delete(l.byID, id)
 		if err := l.saveFile(); err != nil {
-			l.logger.Warn("cannot update the abandoned allocations; a restart will list the ID again", "id", id, "error", err)
+			l.logger.Warn("cannot update the abandoned allocations; a restart will list the ID again", "id", id,
+				"error", err)
 		}
 	}
 }
@@ -106,13 +108,15 @@ func (l *AbandonedList) AddConflicts(overview *api.Overview, host *node.Node) {
 		}
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{
 			Addresses: allocations[id].Address.String(), AllocationIDs: []string{id},
-			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; restart the container, or run `ringlet release ID` if it is gone",
+			Message: fmt.Sprintf("%q got the address from a stale copy of this host's state, but %s owns it; "+
+				"restart the container, or run `ringlet release ID` if it is gone",
 				id, view.DescribeHost(host.Replica, owner)),
 		})
 	}
 	if protectedCount > 0 {
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
-			"this host abandoned a stale identity that held %d allocations, listed in %s; restart those containers, then reclaim the old identity unless a copy of it runs elsewhere",
+			"this host abandoned a stale identity that held %d allocations, listed in %s; restart those containers, "+
+				"then reclaim the old identity unless a copy of it runs elsewhere",
 			protectedCount, l.path))
 	}
 }

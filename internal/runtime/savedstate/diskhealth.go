@@ -48,8 +48,9 @@ func (s *slowSyncs) addNotice(overview *api.Overview, dataDirectory string) {
 }
 
 // ErrOverloaded is the error of a sync that missed its deadline while the disk was mostly idle.
-var ErrOverloaded = api.NewError(api.NotReady, "the daemon was paused or short of CPU time until the request's deadline, "+
-	"and a release may still take effect; check the host's load and retry")
+var ErrOverloaded = api.NewError(api.NotReady,
+	"the daemon was paused or short of CPU time until the request's deadline, "+
+		"and a release may still take effect; check the host's load and retry")
 
 // SyncRequest is SyncBefore for a local request. isDiskSlow means that the disk alone made the request late.
 func (s *State) SyncRequest(sequence uint64, deadline time.Time) (isDiskSlow bool, err error) {

@@ -49,7 +49,8 @@ func (s *State) SaveInheritance(stale Staleness, requests *request.Service) erro
 		return nil
 	}
 	inheritance.LatestReset = s.Directories().FindLatestReset()
-	return renameio.WriteFile(s.getInheritancePath(), codec.Encode(inheritance), 0o600, renameio.WithTempDir(s.dataDirectory))
+	return renameio.WriteFile(s.getInheritancePath(), codec.Encode(inheritance), 0o600,
+		renameio.WithTempDir(s.dataDirectory))
 }
 
 // AbandonAllocations lists the allocations of the stale host for the conflict check of its next identity.
@@ -83,7 +84,8 @@ func (s *State) LoadInheritance(host *node.Node) error {
 		err = codec.Decode(encoded, &inheritance)
 	}
 	if err != nil {
-		return fmt.Errorf("read the allocations of the host's previous identity from %s: %w", s.getInheritancePath(), err)
+		return fmt.Errorf("read the allocations of the host's previous identity from %s: %w", s.getInheritancePath(),
+			err)
 	}
 	removeFile := func() {
 		if err := os.Remove(s.getInheritancePath()); err != nil {

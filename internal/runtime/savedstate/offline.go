@@ -28,13 +28,14 @@ func Adopt(options storage.Options) error {
 	defer adoption.Close()
 	for _, later := range adoption.Later {
 		if node.HasSavedIdentityEnded(adoption.Adopted, later) {
-			return errors.New("cannot adopt the state: a reclaim or a recovery has ended its identity, so other hosts " +
-				"may hold its addresses; start the daemon without it, and recreate its containers")
+			return errors.New("cannot adopt the state: a reclaim or a recovery has ended its identity, so other " +
+				"hosts may hold its addresses; start the daemon without it, and recreate its containers")
 		}
 	}
 	for _, replaced := range adoption.Replaced {
 		if err := checkUnneeded(replaced.Replay); err != nil {
-			return fmt.Errorf("cannot replace the state that has served with data-dir %s: %w", replaced.DataDirectory, err)
+			return fmt.Errorf("cannot replace the state that has served with data-dir %s: %w", replaced.DataDirectory,
+				err)
 		}
 	}
 	return adoption.Commit()
@@ -54,8 +55,8 @@ func checkUnneeded(replay storage.ReplayFunc) error {
 	if isVoter {
 		return errors.New("its identity is a voter, and its site's quorum may depend on it; start the daemon on that " +
 			"state, run `ringlet leave`, and then repeat this command, with --set-aside if it asks for that; if " +
-			"containers prevent the leave, run `ringlet reset` instead, and reclaim that identity before you go on to " +
-			"another host")
+			"containers prevent the leave, run `ringlet reset` instead, and reclaim that identity before you go on " +
+			"to another host")
 	}
 	return err
 }

@@ -29,7 +29,8 @@ func (s *State) getLongDowntimePath() string {
 	return filepath.Join(s.dataDirectory, longDowntimeFileName)
 }
 
-// readLastEndpoint returns "" if the file is missing, or a power loss has zeroed it. The member table has the endpoint too.
+// readLastEndpoint returns "" if the file is missing, or a power loss has zeroed it.
+// The member table has the endpoint too.
 func (s *State) readLastEndpoint() string {
 	content, _ := os.ReadFile(s.getLastAlivePath())
 	if _, _, err := net.SplitHostPort(string(content)); err != nil {

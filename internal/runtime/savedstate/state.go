@@ -29,7 +29,8 @@ type State struct {
 
 // Open opens the state that provenance.Decide chooses.
 func Open(options storage.Options, logger *slog.Logger) (*State, error) {
-	options.Logger, options.IsReplicatedEntry, options.IsPreservedEntry = logger, isReplicatedEntry, allocator.IsReleaseEntry
+	options.Logger = logger
+	options.IsReplicatedEntry, options.IsPreservedEntry = isReplicatedEntry, allocator.IsReleaseEntry
 	store, recovery, err := storage.Open(options)
 	if err != nil {
 		return nil, err
@@ -51,11 +52,12 @@ func isReplicatedEntry(kind env.EntryKind) bool {
 
 // AddNotices adds to overview what the operator should know about the data directory and its disk.
 func (s *State) AddNotices(overview *api.Overview) {
-	switch s.recovery.Outcome {
-	case storage.RestoredFromMirror:
+	switch outcome := s.recovery.Outcome; {
+	case outcome == storage.RestoredFromMirror && !s.recovery.IsSuspended:
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
-			"the data directory was restored from the runtime mirror at start (%s); nothing was lost", s.recovery.Reason))
-	case storage.StateArchived:
+			"the data directory was restored from the runtime mirror at start (%s); nothing was lost",
+			s.recovery.Reason))
+	case outcome == storage.StateArchived:
 		overview.Notices = append(overview.Notices, fmt.Sprintf(
 			"the saved state was moved to %s (%s), and this host has a new identity; reclaim the old one once its "+
 				"containers are gone, or, after a deliberate move, stop the daemon and run `ringlet adopt-state`",

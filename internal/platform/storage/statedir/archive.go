@@ -59,7 +59,8 @@ func (d *Directories) wasReset(stateID uint64) bool {
 func (d *Directories) FindLatestReset() int {
 	archives, _ := d.listArchives() // An unreadable archive shows nothing.
 	for _, candidate := range slices.Backward(archives) {
-		if reason, _ := d.FileSystem.ReadFile(filepath.Join(candidate.path, reasonFileName)); string(reason) == ResetReason+"\n" {
+		reason, _ := d.FileSystem.ReadFile(filepath.Join(candidate.path, reasonFileName))
+		if string(reason) == ResetReason+"\n" {
 			return candidate.number
 		}
 	}
@@ -139,7 +140,8 @@ func (d *Directories) renameDurably(oldPath, newPath string) error {
 	if err := d.FileSystem.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return errors.Join(d.FileSystem.SyncDirectory(filepath.Dir(newPath)), d.FileSystem.SyncDirectory(filepath.Dir(oldPath)))
+	return errors.Join(d.FileSystem.SyncDirectory(filepath.Dir(newPath)),
+		d.FileSystem.SyncDirectory(filepath.Dir(oldPath)))
 }
 
 func (d *Directories) describeArchive(path string, cause provenance.Cause, reason string) {

@@ -91,13 +91,15 @@ func (d *Directories) SupersedeArchive(archivePath string) error {
 // TakeFromArchive archives the current state, and moves the state file at archivePath to the data directory.
 // Moving the file, and not copying it, prevents a second adoption of what is by then an outdated state.
 func (d *Directories) TakeFromArchive(archivePath string) error {
-	if _, err := d.AbandonState(provenance.CauseDisplaced, "the operator adopted the state in "+archivePath); err != nil {
+	_, err := d.AbandonState(provenance.CauseDisplaced, "the operator adopted the state in "+archivePath)
+	if err != nil {
 		return err
 	}
 	return d.moveFile(filepath.Join(archivePath, StateFileName), d.DataDirectory)
 }
 
-// SyncMove makes the operator's move durable at both ends, so that a power loss cannot bring back the previous directory.
+// SyncMove makes the operator's move durable at both ends, so that a power loss cannot bring back the previous
+// directory.
 func (d *Directories) SyncMove(o provenance.Observations) {
 	for _, path := range []string{o.Location.ResolvedPath, o.Location.Path, o.Usage.ResolvedPath, o.Usage.Path} {
 		if path == "" {

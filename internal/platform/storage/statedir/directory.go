@@ -207,7 +207,8 @@ func ReadContents(file filesystem.File) ([]byte, error) {
 		return nil, err
 	}
 	if size > logformat.MaxFileSize {
-		return nil, fmt.Errorf("%w: its %d bytes exceed the limit of %d", logformat.ErrCorrupt, size, logformat.MaxFileSize)
+		return nil, fmt.Errorf("%w: its %d bytes exceed the limit of %d", logformat.ErrCorrupt, size,
+			logformat.MaxFileSize)
 	}
 	data := make([]byte, size)
 	_, err = file.ReadAt(data, 0)

@@ -62,7 +62,8 @@ func (d *Directories) InspectState(directory string) (result Inspection, err err
 		result.Reason = "the state file is an older copy: the daemon has since replaced it with another file"
 	default:
 		binding, err := d.ReadBinding(result.Marker)
-		if result.Reason = describeMove(header.Binding, binding); result.Reason == "" && err == nil {
+		result.Reason = describeMove(header.Binding, binding)
+		if result.Reason == "" && err == nil {
 			result.Reason, err = d.describeDiskChange(directory)
 		}
 		if result.Reason != "" {

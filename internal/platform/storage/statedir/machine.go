@@ -12,7 +12,8 @@ type MachineIdentity struct {
 	HardwareUUID string
 	// MachineID is the content of /etc/machine-id, or empty if it is unavailable.
 	MachineID string
-	// DiskSerial identifies the disk of the data directory, or is empty. A cloud volume that is restored from a snapshot gets a new one.
+	// DiskSerial identifies the disk of the data directory, or is empty.
+	// A cloud volume that is restored from a snapshot gets a new one.
 	// If it is empty, the store reads it from the disk that holds the data directory at each use.
 	DiskSerial string
 	// BootID changes at every boot.

@@ -55,7 +55,8 @@ func (d *Directories) loadManifest() {
 	} else if json.Unmarshal(content, &loaded) != nil || loaded.Version != manifestVersion {
 		loaded = manifest{BootID: d.Machine.BootID}
 	}
-	if d.manifest.isFromEarlierBoot = loaded.BootID != d.Machine.BootID; d.manifest.isFromEarlierBoot {
+	d.manifest.isFromEarlierBoot = loaded.BootID != d.Machine.BootID
+	if d.manifest.isFromEarlierBoot {
 		loaded = manifest{}
 	}
 	loaded.Version, loaded.BootID = manifestVersion, d.Machine.BootID

@@ -143,7 +143,8 @@ func describeMove(recorded, actual logformat.Binding) string {
 	case recorded.PathHash != actual.PathHash:
 		return "the state was written in a data directory with another path"
 	// Shrinking a filesystem renumbers inodes, and keeps their birth times.
-	case recorded.MarkerBirth != actual.MarkerBirth || (actual.MarkerBirth == 0 && recorded.MarkerInode != actual.MarkerInode):
+	case recorded.MarkerBirth != actual.MarkerBirth ||
+		(actual.MarkerBirth == 0 && recorded.MarkerInode != actual.MarkerInode):
 		return "the marker file is missing or is a copy"
 	case recorded.DirectoryBirth != actual.DirectoryBirth:
 		return "the data directory is a copy"

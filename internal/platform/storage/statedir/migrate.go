@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"path/filepath"
 	"strings"
 
@@ -69,9 +68,9 @@ func (d *Directories) importLegacyRecord() error {
 	if err != nil {
 		return err
 	}
-	for path, legacy := range d.readLegacyRecords(current) {
-		if !isSameCopy(legacy, d.record.saved) {
-			d.record.value, d.record.sourcePath = legacy, path
+	for _, legacy := range d.readLegacyRecords(current) {
+		if !isSameCopy(legacy.Record, d.record.saved) {
+			d.record.value, d.record.sourcePath = legacy.Record, legacy.path
 			break
 		}
 	}
@@ -81,9 +80,12 @@ func (d *Directories) importLegacyRecord() error {
 // removeLegacyRecords durably removes the side files that name another copy than record.
 func (d *Directories) removeLegacyRecords(record provenance.Record) error {
 	current, err := d.readLocation()
-	for path, legacy := range d.readLegacyRecords(current) {
-		if !isSameCopy(legacy, record) {
-			err = errors.Join(err, d.removeDurably(path))
+	if err != nil {
+		return err
+	}
+	for _, legacy := range d.readLegacyRecords(current) {
+		if !isSameCopy(legacy.Record, record) {
+			err = errors.Join(err, d.removeDurably(legacy.path))
 		}
 	}
 	return err
@@ -94,37 +96,41 @@ func isSameCopy(first, second provenance.Record) bool {
 		first.ResolvedPath == second.ResolvedPath && first.MountPoint == second.MountPoint
 }
 
-// readLegacyRecords yields the path and the meaning of each side file about current, the innermost first.
-// An unreadable file shows nothing.
-func (d *Directories) readLegacyRecords(current provenance.Location) iter.Seq2[string, provenance.Record] {
-	return func(yield func(string, provenance.Record) bool) {
-		path := filepath.Join(d.DataDirectory, legacyAdoptionName)
-		content, _ := d.FileSystem.ReadFile(path)
-		record, isValid := parseLegacyAdoption(string(content))
-		markers, _ := d.ListMarkers(d.DataDirectory)
-		// The file outlasts a reset.
-		if _, hasState := findNewestMarker(markers, record.StateID); isValid && hasState && !yield(path, record) {
-			return
-		}
+// legacyRecord is the meaning of the side file at path.
+type legacyRecord struct {
+	provenance.Record
+	path string
+}
+
+// readLegacyRecords returns the side files about current, the innermost first. An unreadable file shows nothing.
+func (d *Directories) readLegacyRecords(current provenance.Location) (records []legacyRecord) {
+	path := filepath.Join(d.DataDirectory, legacyAdoptionName)
+	content, _ := d.FileSystem.ReadFile(path)
+	record, isValid := parseLegacyAdoption(string(content))
+	markers, _ := d.ListMarkers(d.DataDirectory)
+	// The file outlasts a reset.
+	if _, hasState := findNewestMarker(markers, record.StateID); isValid && hasState {
+		records = append(records, legacyRecord{record, path})
+	}
+	for mountPoint := current.ResolvedPath; len(mountPoint) > 1; mountPoint = filepath.Dir(mountPoint) {
 		// A further daemon on one disk has a suffix.
-		suffixes := []string{fmt.Sprintf("@%.8x", sha256.Sum256([]byte(current.ResolvedPath))), ""}
-		for mountPoint := current.ResolvedPath; mountPoint != filepath.Dir(mountPoint); mountPoint = filepath.Dir(mountPoint) {
-			for _, suffix := range suffixes {
-				path := filepath.Join(filepath.Dir(mountPoint), legacyMountPrefix+filepath.Base(mountPoint)+suffix)
-				content, _ := d.FileSystem.ReadFile(path)
-				if record, isValid := parseLegacyMount(string(content), mountPoint, current); isValid && !yield(path, record) {
-					return
-				}
+		for _, suffix := range []string{fmt.Sprintf("@%.8x", sha256.Sum256([]byte(current.ResolvedPath))), ""} {
+			path := filepath.Join(filepath.Dir(mountPoint), legacyMountPrefix+filepath.Base(mountPoint)+suffix)
+			content, _ := d.FileSystem.ReadFile(path)
+			if record, isValid := parseLegacyMount(string(content), mountPoint, current); isValid {
+				records = append(records, legacyRecord{record, path})
 			}
 		}
 	}
+	return records
 }
 
 // parseLegacyAdoption decodes the file that marks a copy whose successor was adopted at another path.
 func parseLegacyAdoption(content string) (_ provenance.Record, isValid bool) {
 	var record provenance.Record
 	var markedSequence, adoptedSequence uint64
-	_, err := fmt.Sscanf(content, "%d %d %q %d\n", &record.StateID, &markedSequence, &record.ResolvedPath, &adoptedSequence)
+	_, err := fmt.Sscanf(content, "%d %d %q %d\n", &record.StateID, &markedSequence, &record.ResolvedPath,
+		&adoptedSequence)
 	return record.MarkAdopted(max(markedSequence, adoptedSequence)), err == nil
 }
 
@@ -134,7 +140,8 @@ func parseLegacyMount(content, mountPoint string, current provenance.Location) (
 	record := provenance.Record{ResolvedPath: resolvedPath, MountPoint: mountPoint}
 	var adoptedSequence uint64
 	// The file may end before any of the fields.
-	_, _ = fmt.Sscan(fields, &record.StateID, &record.MarkerBirth, &record.StartSequence, &record.IsPending, &adoptedSequence)
+	_, _ = fmt.Sscan(fields, &record.StateID, &record.MarkerBirth, &record.StartSequence, &record.IsPending,
+		&adoptedSequence)
 	record.MinSequence = record.StartSequence + 1
 	// A mount record accepts any other state on a mounted disk, and no state under the mount point.
 	record.DirectoryBirth = current.Birth

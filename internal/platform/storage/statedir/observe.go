@@ -16,7 +16,7 @@ import (
 // Findings are the input of provenance.Decide, and the contents that they describe.
 type Findings struct {
 	provenance.Observations
-	DataFiles Inspection
+	DataFiles, RecordedFiles Inspection
 	// MirrorContents is zero if Mirror.Origin is provenance.NoMirror.
 	MirrorContents logformat.Contents
 }
@@ -27,9 +27,13 @@ func (d *Directories) Observe() (Findings, error) {
 	if err != nil {
 		return found, err
 	}
+	if path := found.Record.ResolvedPath; path != "" && path != found.Location.ResolvedPath {
+		found.RecordedFiles, _ = d.InspectState(path) // An unreadable state shows nothing.
+		found.Recorded = found.RecordedFiles.Copy
+	}
 	mirror, origin, err := d.readMirror(found.Location)
 	// A reset that ran with another runtime directory has left this mirror.
-	wasReset := origin != provenance.NoMirror && found.Data.Cause == provenance.CauseMissing && d.wasReset(mirror.Header.StateID)
+	wasReset := found.Data.Cause == provenance.CauseMissing && d.wasReset(mirror.Header.StateID)
 	if origin != provenance.NoMirror && !wasReset {
 		found.setMirror(mirror, origin)
 	}

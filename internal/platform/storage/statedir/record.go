@@ -33,7 +33,7 @@ type recordFile struct {
 	// value is the record in effect, and saved the content of the file at path.
 	value, saved provenance.Record
 	readError    error
-	// writeError points to the result of the last write.
+	// writeError is nil until a write has failed.
 	writeError atomic.Pointer[error]
 }
 
@@ -91,6 +91,9 @@ func (d *Directories) RecordCopy(marker Marker, sequence uint64, isAdopted bool)
 		d.record.value = provenance.Record{}
 		return nil
 	}
+	if !current.IsTmpfs && d.record.path != "" && d.FileSystem.IsTmpfs(d.LocationDirectory) {
+		d.reportRecordError(fmt.Errorf("%s is on a tmpfs", d.LocationDirectory))
+	}
 	record := d.record.value.NameCopy(current, marker.StateID, marker.FileID.Birth, sequence)
 	if isAdopted {
 		record = record.MarkAdopted(sequence)
@@ -133,14 +136,18 @@ func (d *Directories) saveRecord(record provenance.Record) {
 		err = errors.Join(err, d.removeDurably(d.record.path))
 	}
 	if err != nil {
-		err = fmt.Errorf("cannot write the location record, so a boot would not wait for the data directory's disk; "+
-			"set location-dir to a writable directory on the root filesystem: %w", err)
-		d.Logger.Warn(err.Error())
+		d.reportRecordError(err)
 	}
+}
+
+func (d *Directories) reportRecordError(cause error) {
+	err := fmt.Errorf("cannot keep the location record, so a boot may not wait for the data directory's disk; "+
+		"set location-dir to a writable directory on the root filesystem, and restart the daemon: %w", cause)
+	d.Logger.Warn(err.Error())
 	d.record.writeError.Store(&err)
 }
 
-// GetRecordError returns the reason why the location record is not current, or nil. It is safe for concurrent use.
+// GetRecordError returns the reason why the location record may not be current, or nil. It is safe for concurrent use.
 func (d *Directories) GetRecordError() error {
 	if err := d.record.writeError.Load(); err != nil {
 		return *err

@@ -45,6 +45,7 @@ var storageMutations = []Mutation{
 	removeProvenanceRule("replaced-disk-is-opened", "record.go", "case isOutdated && (", "case false && ("),
 	removeRule("location-record-is-ignored", Edit{"core/provenance/decide.go", ", o.checkRecord()}", "}"}),
 	removeRule("verification-outlives-boot", Edit{"core/provenance/decide.go", "d.Action == Verify || ", ""}),
+	removeProvenanceRule("mistyped-path-takes-new-identity", "record.go", "o.Recorded.StateID == record.StateID", "false"),
 	removeProvenanceRule("covered-identity-is-opened", "record.go", "case !isSameState &&", "case false &&"),
 	removeProvenanceRule("missing-disk-takes-new-identity", "record.go", "case o.isRecordedDiskMissing() &&", "case false &&"),
 	removeStorageRule("bind-mount-counts-as-disk", "filesystem/os.go", " && !isBoundToItself(path)", ""),
