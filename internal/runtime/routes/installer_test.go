@@ -19,14 +19,14 @@ const localRoute, peerRoute = "blackhole 10.32.1.0/24", "10.32.2.0/24 via 192.0.
 // fixture is an installer in a network namespace of its own. It has installed localRoute and peerRoute.
 type fixture struct {
 	installer
-	t         *testing.T
+	t         testing.TB
 	ownership Ownership
 	peer      *api.HostRoutes
 }
 
 func parsePrefixes(text string) []netip.Prefix { return []netip.Prefix{netip.MustParsePrefix(text)} }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	netnstest.IsolateThread(t)
 	f := &fixture{t: t, ownership: Ownership{IsKnown: true, SelfID: "local", Blocks: parsePrefixes("10.32.0.0/16"), Scope: routetable.Everything, Hosts: []api.HostRoutes{
 		{Host: api.Host{ID: "local"}, Endpoint: "192.0.2.1:6790", CIDRs: parsePrefixes("10.32.1.0/24")},

@@ -1,0 +1,97 @@
+package routes
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/netwatch"
+	"ringlet/internal/testing/prerequisite"
+)
+
+// newTunnelFixture returns a fixture in the mode Auto, whose peer is behind a router.
+func newTunnelFixture(t testing.TB) *fixture {
+	prerequisite.RequirePrograms(t, "nft")
+	f := newFixture(t)
+	f.runScript("ip route add default via 192.0.2.254")
+	f.config = Config{Mode: Auto, VXLANPort: DefaultVXLANPort, Endpoint: "192.0.2.1:6790"}
+	f.peer.Endpoint = "198.51.100.2:6790"
+	f.ownership.Members, f.ownership.HasAllMembers = []Member{{"local", f.config.Endpoint}, {"peer", f.peer.Endpoint}}, true
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	f.requireRoutes(localRoute, "10.32.2.0/24 nhid .* src 192.0.2.1 dst 198.51.100.2")
+	return f
+}
+
+// restart forgets all that the installer holds in memory.
+func (f *fixture) restart() {
+	f.installer = installer{config: f.config, table: f.table, names: f.names, getOwnership: f.getOwnership}
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+}
+
+const listTunnelState = "ip link; ip address show ringlet0; ip nexthop; ip rule; ip route show table all proto 82; nft --handle list ruleset"
+
+func TestRestartChangesNothingEvenIfNamesDoNotResolve(t *testing.T) {
+	f := newTunnelFixture(t)
+	// The kernel handles the interfaces' carrier in the background, or for a query.
+	f.runScript("ip link show uplink; ip link show switch; ip link show ringlet0")
+	expected := f.runScript(listTunnelState)
+	f.restart()
+	require.Equal(t, expected, f.runScript(listTunnelState))
+
+	f.config.Endpoint, f.peer.Endpoint = "local.test:6790", "peer.test:6790"
+	f.ownership.Members = []Member{{"local", f.config.Endpoint}, {"peer", f.peer.Endpoint}}
+	f.restart()
+	require.Equal(t, expected, f.runScript(listTunnelState))
+}
+
+func TestAddressStaysAMemberUntilItsLastIdentityHasGone(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.ownership.HasAllMembers, f.ownership.Scope, f.ownership.Hosts = false, nil, nil
+	for _, step := range []struct {
+		changed    []Member
+		isAdmitted bool
+	}{
+		{[]Member{{"first", "203.0.113.5:6790"}}, true},
+		{[]Member{{"second", "203.0.113.5:6790"}, {"first", ""}}, true},
+		{[]Member{{"second", ""}, {"third", "203.0.113.5:6790"}}, true},
+		{[]Member{{"third", "203.0.113.6:6790"}}, false},
+	} {
+		f.ownership.Members = step.changed
+		f.applyChanges(netwatch.Changes{})
+		for _, script := range []string{"nft list set ip ringlet_vxlan members", "ip route show table 83"} {
+			matches := f.runScript(script + " | grep -c 203.0.113.5 || true")
+			require.Equal(t, step.isAdmitted, matches != "0\n", "%s after %v", script, step.changed)
+		}
+	}
+}
+
+func TestTunnelHasTheMTUOfTheSmallestUplink(t *testing.T) {
+	f := newTunnelFixture(t)
+	for _, step := range [][2]string{
+		{"ip link set uplink mtu 9000", "mtu 8950"},
+		{"ip link add narrow up mtu 1420 type bridge", "mtu 8950"},
+		{"ip route add 198.51.100.0/24 via 192.0.2.9 dev narrow onlink", "mtu 1370"},
+		{"ip link set narrow mtu 1280", "mtu 1280"},
+	} {
+		f.runScript(step[0])
+		f.applyChanges(netwatch.Changes{IsIncomplete: true})
+		require.Contains(t, f.runScript("ip link show ringlet0"), step[1], step[0])
+	}
+}
+
+func TestEndpointInsideABlockDoesNotEnterTheTunnelAgain(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.ownership.Blocks = append(f.ownership.Blocks, netip.MustParsePrefix("192.0.2.0/24"))
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	require.Contains(t, f.runScript("ip route get 198.51.100.2 from 192.0.2.1"), "dev uplink")
+}
+
+func TestPeerWithoutAnyRouteIsReported(t *testing.T) {
+	f := newTunnelFixture(t)
+	require.Empty(t, f.listProblems())
+	f.runScript("ip route delete default")
+	f.applyChanges(netwatch.Changes{IsIncomplete: true})
+	require.Contains(t, f.listProblems()[0], "has no route on this host")
+	f.requireRoutes(localRoute, "10.32.2.0/24 nhid")
+}
