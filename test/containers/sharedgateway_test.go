@@ -35,3 +35,27 @@ func TestSharedGatewayIsReservedUntilNoInterfaceHasIt(t *testing.T) {
 		waitForSuccess(t, remote.formatCommand("allocate", "web", "--address", address)...)
 	})
 }
+
+// Both daemons see the interfaces and the host-local records of the test's namespaces.
+func TestImportReservesTheGatewayThatTwoHostsHave(t *testing.T) {
+	runIsolated(t, nil, func() {
+		const gateway, record = "10.32.7.1", "/var/lib/cni/networks/pods/10.32.7.5"
+		runCommand(t, "ip", "address", "add", gateway, "dev", "lo")
+		var hosts []*host
+		for index := range 2 {
+			name, endpoint := fmt.Sprint("a-", index), fmt.Sprint("127.0.0.1:679", index)
+			hosts = append(hosts, startHost(t, nil, "--cidr", fleetBlock, "--join", "127.0.0.1:6790",
+				"--name", name, "--machine-id", name, "--listen", endpoint))
+		}
+		hosts[0].runRinglet("init", "--import")
+		runCommand(t, "install", "-D", "/dev/null", record)
+		require.Contains(t, hosts[0].failRinglet("import", "--empty"), "host-local records 10.32.7.5")
+		runCommand(t, "rm", record)
+		for _, importer := range hosts {
+			waitForSuccess(t, importer.formatCommand("import", "--empty")...)
+		}
+		hosts[1].runRinglet("import", "--finish")
+		require.Regexp(t, gateway+`/32 +never \(shared by hosts\)`, hosts[1].runRinglet("reservations"))
+		waitForSuccess(t, hosts[1].formatCommand("check")...)
+	})
+}

@@ -163,6 +163,8 @@ func TestRequestForASharedGatewayIsRefusedInsideAStaticReservation(t *testing.T)
 		s.NoError(hosts[0].ChangePlan(block.Change{Reserved: &wider}).Wait().Err)
 		hosts[1].Kernel.HostAddresses.Add(gateway)
 		s.reserveShared(hosts[1], gateway)
+		s.RunFor(5 * time.Minute)
+		s.Empty(hosts[1].Node.Gate.ListFindings())
 		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
 		s.RunFor(5 * time.Second)
