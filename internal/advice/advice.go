@@ -56,6 +56,7 @@ var nextSteps = map[Cause]string{
 		"A host with an older daemon then loses its links, and serves only from its own space until it is upgraded.",
 
 	CauseAddressOnInterface: "see `ringlet check`",
+	CausePortMapping:        "retry, or see `ringlet status` on that address's host",
 	CauseOwnerSilent:        "retry once that host is reachable; `ringlet status` says whether it or its site is cut off",
 	CauseSuspended:          "see `ringlet status`",
 	CauseNoDonor:            "release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts",

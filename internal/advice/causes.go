@@ -35,6 +35,7 @@ const (
 // a container runtime or a log, get only text, so the next step ends the message.
 const (
 	CauseAddressOnInterface Cause = "address_on_interface"
+	CausePortMapping        Cause = "port_mapping"
 	CauseOwnerSilent        Cause = "owner_silent"
 	CauseSuspended          Cause = "suspended"
 	CauseNoDonor            Cause = "no_donor"

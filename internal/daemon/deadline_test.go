@@ -21,6 +21,7 @@ import (
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/cleanup"
 	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/crashfs"
 )
@@ -47,6 +48,7 @@ func startUnconnectedInstance(t *testing.T, cidr string) (*instance, *crashfs.Fi
 	i.node = node.New(node.Config{Name: "a-1", Site: "a", Block: config.Block, SyncLog: i.syncLog}, i.environment, nil)
 	i.requests = i.newRequestService()
 	require.NoError(t, store.Replay(i.node.Restore))
+	i.runtimes.cleanup = cleanup.Open(t.Context(), i.node.Allocator, cleanup.Config{RuntimeDirectory: t.TempDir(), Logger: logger})
 	_, err = runOperation(i, func(done func(api.Empty, error)) {
 		done(api.Empty{}, i.node.Start(verification.Progress{Phase: verification.Confirmed}))
 	})

@@ -114,6 +114,7 @@ func TestAddressStaysOnItsHostWhileIPTablesFails(t *testing.T) {
 				local.waitForNotice("1" + staleMappingsNotice)
 				require.Contains(t, local.callPlugin(mapped).Msg, "published ports")
 				require.Contains(t, peer.callPlugin(mapped).Msg, "published ports")
+				require.Contains(t, local.failRinglet("leave"), "published ports")
 
 				require.NoError(t, os.Remove(legacyRestorePath))
 				waitUntil(t, "the other address moves", func() bool { return peer.callPlugin(mapped).Code == 0 })

@@ -49,7 +49,7 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 		return fmt.Errorf("%w: host %q has reported an allocation or an interface with %s",
 			ErrAddressInUse, a.listedHolders[offset], address)
 	case reason == hold.Cleanup:
-		return fmt.Errorf("%w %s: %w until the published ports of its former container are removed; see `ringlet status`",
+		return advice.CausePortMapping.Errorf("%w %s: %w until the published ports of its former container are removed",
 			ErrNotReady, address, ErrGated)
 	case reason != hold.Quarantined:
 		panic(fmt.Sprintf("allocator: the hold %q refuses offset %d, but has no error", reason, offset))

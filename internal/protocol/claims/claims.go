@@ -203,7 +203,7 @@ func (c *Claims) processClaims() {
 func (c *Claims) explainMissingGrant(pending *claim, owner hostid.ID) string {
 	name := findHostName(c.host, owner.Node)
 	if owner.Node != 0 && owner.Node == pending.retainingNode {
-		return fmt.Sprintf("its owner %q has yet to remove the published ports of its former container; retry, or see `ringlet status` on that host", name)
+		return advice.CausePortMapping.Explainf("its owner %q has yet to remove the published ports of its former container", name)
 	}
 	return advice.CauseOwnerSilent.Explainf("its owner %q (%s) has not granted it", name, owner)
 }

@@ -137,6 +137,13 @@ func (n *Node) applyState() {
 	}
 }
 
+func (n *Node) explainRemainingAddresses(count int) error {
+	if space := n.Allocator.CopySpace(); space.Retained.CopyIntersection(space.Gated).Count() >= count {
+		return advice.CausePortMapping.Errorf("%d released addresses still have the published ports of their former containers", count)
+	}
+	return fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count)
+}
+
 // Leave grants the host's space to its peers and ends its identity. It must follow a complete scan,
 // and calls done once. After an error, a host that has not yet marked itself left serves again.
 func (n *Node) Leave(done func(error)) {
@@ -149,7 +156,7 @@ func (n *Node) Leave(done func(error)) {
 		return
 	}
 	if count := n.Allocator.CloseIfEmpty(n.Gate.ListSharedOffsets()); count > 0 {
-		done(fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count))
+		done(n.explainRemainingAddresses(count))
 		return
 	}
 	if err := n.Membership.CheckLeave(); err != nil {

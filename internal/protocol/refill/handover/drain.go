@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -106,7 +107,7 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 func (d *Drainer) explainRemainder(ownedCount int) error {
 	space := d.host.Allocator.CopySpace()
 	if retainedCount := space.Retained.CopyIntersection(space.Owned).Count(); retainedCount >= ownedCount {
-		return fmt.Errorf("%w, because %d of them still have published ports; see `ringlet status`", ErrNoRecipient, retainedCount)
+		return advice.CausePortMapping.Errorf("%w, because %d of them still have published ports", ErrNoRecipient, retainedCount)
 	}
 	return fmt.Errorf("%w (%d remain); restore its links to %s, and retry", ErrNoRecipient, ownedCount, d.describeMissingRecipient())
 }
