@@ -10,7 +10,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/core/ipaddress"
+	"ringlet/internal/runtime/ipaddress"
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {

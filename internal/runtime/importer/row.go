@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode"
 
-	"ringlet/internal/core/ipaddress"
+	"ringlet/internal/runtime/ipaddress"
 )
 
 // emptyCells are the ways in which tables show a missing value.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/ipaddress"
+	"ringlet/internal/runtime/ipaddress"
 
 	"github.com/stretchr/testify/require"
 )

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"strings"
 
-	"ringlet/internal/core/ipaddress"
+	"ringlet/internal/runtime/ipaddress"
 )
 
 const (
