@@ -17,3 +17,5 @@ This rule caused regressions, and [has been replaced](bug-n193-older-copy-after-
 **Cost.** A request that coincides with the change of state gets `storage_failed`. If both states hold allocations, the disk's are not served until `adopt-state`; its identity keeps their addresses, so none is reissued. `TestLateMountKeepsTheAllocationsOfBothStates` is the expected failure for that remainder.
 
 **Inheriting the allocations.** A host can now keep allocations whose addresses it does not own, as after a clone. That does not help here. The disk's identity still owns the addresses, so a repeated request for such an ID is refused, whereas today its container starts with a new address.
+
+**Ended by [the location record](location-record.md).** It also covers a bind mount within one filesystem, a top-level mount and a pod's symbolic link. If a second state appears nevertheless, the daemon suspends changes and sets neither aside. The choice between two states, and the tests of that choice, are gone. Tests: `TestBootWaitsForABindMountOfTheDataDirectory`, `TestLateMountKeepsTheAllocationsOfBothStates`, `TestSecondStateSuspendsChanges`, and the mutation `missing-disk-takes-new-identity`. Without a writable record, a boot without the disk still takes a second identity.

@@ -17,3 +17,5 @@
 **Since then.** With [a mount record](bug-n235-identity-under-mount-point.md) the old copy never runs, so this rule and its gaps apply only without one. The expected failure is `TestCopyLosesALateMountAfterItsDisplacementWasInterrupted`.
 
 **Why the rest stays.** Only a write after the mount can record which copy has won. If the daemon ends before that write, the next late mount finds the same files as on a host that has never compared the two copies. Each has acknowledged entries that the other lacks, so either choice loses some.
+
+**Ended by [the location record](location-record.md).** The copy under the mount point never runs, so it cannot overtake the other. `TestCoveredCopyNeverRunsBeforeALateMount` replaces both tests above.

@@ -31,3 +31,5 @@ Every late-mount bug (N10, N108, N193, N196, N234 and this one) has the same dee
 **Narrowed.** At first only the data directory and its parent could have a record. Now every ancestor below the top level can, such as `/mnt/fast` for `/mnt/fast/services/ringlet` (`TestBootWaitsForADiskThatIsMountedAboveTheParentDirectory`).
 
 **Still open.** There is no record before this release has run on the disk, if the parent directory is unwritable or does not survive a reboot, for a bind mount within one filesystem or a top-level mount, such as `/var`, above the data directory's parent, or in a pod whose data directory is a symbolic link. Without a record, the files that a boot can read equal those of a host that has never had the disk, and must serve. The choice between two states therefore stays in the code. `TestLateMountKeepsTheAllocationsOfBothStates` and `TestLateMountDisplacesTheIdentityOfAnEarlierBootWithoutTheDisk` are the expected failures.
+
+**Ended by [the location record](location-record.md).** It replaces the mount record, and refuses another identity in another directory whether or not a mount is visible. Tests: `TestIdentityOfAnEarlierBootWithoutTheDiskNeverRunsAgain`, and the mutation `covered-identity-is-opened`. It remains open on a host that cannot write the record.

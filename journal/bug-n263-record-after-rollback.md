@@ -11,3 +11,5 @@
 **Test.** `TestStateThatAnOlderReleaseHasMovedOffItsDiskOpensWithoutTheRecord`.
 
 **Cost.** None.
+
+**Ended by [the location record](location-record.md).** A copy that contains the recorded local entry opens without an operator. `TestStateThatAnOlderReleaseHasMovedOffItsDiskOpens` replaces the test above.

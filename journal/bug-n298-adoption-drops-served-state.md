@@ -13,3 +13,5 @@
 **Cost.** The operator must first release that identity's allocations, and run `leave` if it is a voter.
 
 **Still open.** The hash does not reveal any other previous path. Storing the path would change a format, and was not built. `TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot` shows the adoption after a further reboot, and is expected to fail.
+
+**Ended by [the location record](location-record.md).** It holds the path of the state that has served, so `adopt-state` checks that state at any path and after any reboot. The check of the default path is gone. Tests: `TestAdoptStateChecksTheStateThatServedAtAnotherPathBeforeAReboot`, and the mutation `adoption-drops-recorded-state`.

@@ -17,3 +17,5 @@
 **After a reboot.** `adopt-state` now writes `adopted-copy` into the directory that the boot had used, and the daemon refuses that copy until it is adopted itself: `TestCopyAtThePreviousPathDoesNotOpenAfterAReboot`, `TestAdoptionAtAnotherPathCanBeUndone`, and the mutation `adoption-leaves-previous-copy-usable`. So undoing a move costs a second `adopt-state`.
 
 **Why the rest stays.** The earlier copy gets no mark if an older release adopts, if that copy is out of reach, or if the runtime directory no longer names it. After a reboot, it and the runtime directory then equal those of a host that has never moved its state, which must serve while it is cut off. `TestUnmarkedCopyAtThePreviousPathDoesNotOpenAfterAReboot` is expected to fail.
+
+**Ended by [the location record](location-record.md).** It replaces `adopted-copy`, and needs no access to the earlier copy. Tests: `TestCopyThatWasOutOfReachAtTheAdoptionDoesNotOpen`, `TestFirstStartAfterAnUpgradeOutdatesEarlierCopies`, and the mutation `replaced-disk-is-opened`. A copy that only an older release has outdated is refused from the first start of this one.

@@ -17,3 +17,5 @@
 **After a rollback.** Another model found that an older release's changes on the new disk outdated nothing. Its cut-off host reissued 5 addresses from the first disk. The record now also holds the sequence of the adoption. The daemon refuses a copy that ends no later, but `adopt-state` accepts it, so undoing the replacement costs that one command. `TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption` covers both.
 
 **Why the rest stays.** The daemon can also move its state to a new disk by itself, from the mirror. If an older release makes the first change there, the first disk and the record equal those after a temporary mount. That host must boot without an operator ([N195](bug-n195-temporary-mount.md)). The same holds if an older release has adopted the copy. `TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne` is expected to fail.
+
+**Since then.** [The location record](location-record.md) has the same two steps, and the same remainder after a rollback.
