@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/runtime/scan"
 )
 
 // Allocate implements server.AllocationService.
@@ -22,7 +23,7 @@ func (d *Daemon) Allocate(id string, body api.AllocationRequest, caller server.C
 // Release implements server.AllocationService.
 func (d *Daemon) Release(id string, caller server.Caller) error {
 	i := d.current.Load()
-	i.protectStartingContainer(id)
+	scan.ProtectStartingContainer(i.node.Allocator, id, i.loop.Now())
 	return convertRequestError(i.requests.Release(id, caller))
 }
 
@@ -75,7 +76,7 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 	if err != nil {
 		return reply, convertRequestError(err)
 	}
-	i.trackNamespace(allocation.Namespace)
+	i.runtimes.scanner.TrackNamespace(allocation.Namespace)
 	reply = i.describeAllocation(result.Allocation)
 	reply.Waited = result.HasWaited
 	return reply, nil

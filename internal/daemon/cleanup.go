@@ -1,15 +1,12 @@
 package daemon
 
 import (
-	"strings"
-
 	"ringlet/internal/api"
-	"ringlet/internal/core/quarantine"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/gate"
 	"ringlet/internal/runtime/cleanup"
 	"ringlet/internal/runtime/neighbors"
 	"ringlet/internal/runtime/peerport"
+	"ringlet/internal/runtime/scan"
 )
 
 // openCleanupQueue follows the replay of the log, and precedes the first scan.
@@ -25,7 +22,7 @@ func (i *instance) openCleanupQueue() {
 	})
 }
 
-func (i *instance) scansAllNamespaces() bool { return strings.EqualFold(i.config.Runtimes.Scan, "all") }
+func (i *instance) scansAllNamespaces() bool { return i.runtimes.scanMode == scan.All }
 
 // startKernelUpkeep starts the goroutines that maintain the containers' kernel state.
 // The instance does not wait for those that the kernel can block.
@@ -35,20 +32,6 @@ func (i *instance) startKernelUpkeep() {
 	if i.scansAllNamespaces() {
 		go neighbors.FollowContainerLinks(i.lifetime, i.logger)
 	}
-}
-
-// startEmptyScan is the gate.Scanner of --scan off.
-func (i *instance) startEmptyScan(ticket quarantine.Ticket, done func(gate.Scan)) {
-	readNothing := func() gate.Scan { return gate.Scan{Restriction: gate.DisabledRestriction} }
-	if hasWork := i.runtimes.cleanup.BeginScan(ticket, i.loop.Now()); !hasWork {
-		done(readNothing())
-		return
-	}
-	// The instance does not wait for this goroutine, which the kernel can block.
-	go func() {
-		scan := i.runtimes.cleanup.RunScan(ticket, readNothing)
-		i.loop.Post(func() { done(scan) })
-	}()
 }
 
 func (i *instance) reportPortRemovals(overview *api.Overview) {

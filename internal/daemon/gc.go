@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/runtime/gc"
+	"ringlet/internal/runtime/scan"
 )
 
 // GCConfig configures periodic garbage collection.
@@ -69,7 +70,7 @@ func (s operatorStore) ReleaseUnchanged(ctx context.Context, batch gc.Batch) (gc
 	for _, candidate := range batch.Candidates {
 		// A CNI candidate's namespace is gone, so its container is not starting.
 		if allocation, _ := s.instance.node.Allocator.LookupID(candidate.ID); allocation.Kind == allocator.KindDocker {
-			s.instance.protectStartingContainer(candidate.ID)
+			scan.ProtectStartingContainer(s.instance.node.Allocator, candidate.ID, s.instance.loop.Now())
 		}
 	}
 	return s.Store.ReleaseUnchanged(ctx, batch)

@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/runtimetest"
+	"ringlet/internal/runtime/scan"
 )
 
 // scanFixture is an instance with only an allocator and a gate, whose scans all return scan.
@@ -97,7 +98,7 @@ func TestReleaseOfAStartingContainerIsGatedUntilItsRuntimeTimeout(t *testing.T) 
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, startTime := newScanFixture(t, test.kind, test.namespace), time.Now()
-			f.protectStartingContainer("web")
+			scan.ProtectStartingContainer(f.node.Allocator, "web", f.loop.Now())
 			f.node.Allocator.Release("web")
 			for index, elapsed := range []time.Duration{2500 * time.Millisecond, 25 * time.Second, 250 * time.Second} {
 				time.Sleep(elapsed - time.Since(startTime))

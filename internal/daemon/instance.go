@@ -25,6 +25,7 @@ import (
 	"ringlet/internal/runtime/isolation"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/savedstate"
+	"ringlet/internal/runtime/scan"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.
@@ -124,12 +125,13 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 }
 
 func (i *instance) startNode(progress verification.Progress) error {
-	scanner, err := i.newScanner()
+	scanMode, err := scan.ParseMode(i.config.Runtimes.Scan)
 	if err != nil {
 		return err
 	}
+	i.runtimes.scanMode = scanMode
 	i.node = node.New(node.Config{
-		Scanner: scanner, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(),
+		Scanner: i.startScan, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(),
 		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
@@ -140,7 +142,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
-	i.node.Allocator.SetHostNamespace(identifyHostNamespace())
+	i.node.Allocator.Quarantine.SetHostNamespace(scan.IdentifyHostNamespace())
 	i.node.Verifier.SetAliasCheck(i.isEndpointAlias)
 	i.node.Founder.SetToken(foundingToken{i})
 	i.requests = i.newRequestService()
@@ -155,6 +157,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.commands = command.NewRunner(i.environment, i.node, command.Driver{ReadInterfaces: readHostInterfaces, GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
 	i.watchRoutes()
 	i.openCleanupQueue()
+	i.startScanner()
 	i.startHistory()
 	i.logRingChanges()
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)

@@ -5,12 +5,13 @@ import (
 
 	"ringlet/internal/core/overlap"
 	"ringlet/internal/platform/hostnetwork"
+	"ringlet/internal/runtime/scan"
 )
 
 // newNetworkReader reads the kernel only if the daemon also scans its namespaces.
 func (i *instance) newNetworkReader() overlap.Reader {
 	return func(isRelevant func(netip.Prefix) bool) (network overlap.Network) {
-		if !i.config.Runtimes.isScanOff() {
+		if i.runtimes.scanMode != scan.Off {
 			network = hostnetwork.ReadNetwork(isRelevant)
 		}
 		network.ServiceCIDRs = i.config.ServiceCIDRs

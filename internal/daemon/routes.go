@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
 	"ringlet/internal/runtime/routes/probe"
+	"ringlet/internal/runtime/scan"
 )
 
 var (
@@ -23,7 +24,7 @@ const watchTimeout = 20 * time.Second
 
 type routeWatch struct {
 	feed     *feed.Feed
-	released recentReleases
+	released scan.RecentReleases
 	prober   probe.Prober
 }
 
@@ -52,7 +53,7 @@ func (i *instance) installRoutes() {
 	i.goroutines.Go(removeProbe)
 	defer removeProbe()
 	config := i.config.getRoutesConfig()
-	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.listAddresses
+	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.ListAddresses
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {
 		describe := func() routes.Ownership { return i.routeWatch.feed.DescribeOwnership(config, query, isClosed(i.left)) }
 		// After an error the ownership is unknown, and the reconciler retries.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"ringlet/internal/runtime/docker"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/release"
+	"ringlet/internal/runtime/scan"
 )
 
 // RuntimesConfig configures the integration with container runtimes.
@@ -32,8 +32,6 @@ type RuntimesConfig struct {
 	Docker DockerConfig
 	GC     GCConfig
 }
-
-func (c RuntimesConfig) isScanOff() bool { return c.Scan == "" || strings.EqualFold(c.Scan, "off") }
 
 // runtimes is the state of the runtime integration of one instance.
 type runtimes struct {
@@ -46,8 +44,8 @@ type runtimes struct {
 	// shortageEnd is the loop time until which api.Overview.HasRecentShortage is true.
 	shortageEnd atomic.Int64
 	cleanup     *cleanup.Queue
-	// untracked is nil if scans are off.
-	untracked chan<- netns.Reference
+	scanMode    scan.Mode
+	scanner     *scan.Scanner
 }
 
 // startRuntimes runs after the state is restored and before the instance serves requests.

@@ -1,15 +1,15 @@
 package daemon
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/zeebo/xxh3"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/scan"
 )
 
 var (
@@ -31,50 +31,27 @@ func (c *Config) getBoot() allocator.Boot { return hashBootID(c.Storage.Machine.
 
 func hashBootID(bootID string) allocator.Boot { return allocator.Boot(xxh3.HashString(bootID)) }
 
+// startScanner follows openCleanupQueue, and precedes the first scan.
+func (i *instance) startScanner() {
+	config := scan.Config{
+		Mode: i.runtimes.scanMode, Loop: i.loop, Logger: i.logger, Allocator: i.node.Allocator, Cleanup: i.runtimes.cleanup,
+	}
+	if i.config.InstallRoutes.IsEnabled() {
+		config.RecentReleases = &i.routeWatch.released
+	}
+	i.runtimes.scanner = scan.Start(i.lifetime, config)
+}
+
+// startScan is the gate.Scanner of the node, which exists before the scanner does.
+func (i *instance) startScan(ticket quarantine.Ticket, done func(gate.Scan)) {
+	i.runtimes.scanner.StartScan(ticket, done)
+}
+
 // buildKernelReport runs on the event loop.
 func (i *instance) buildKernelReport() api.KernelReport {
-	scan := i.node.Gate.LatestScan()
-	report := api.KernelReport{Restriction: scan.Restriction, GatedCount: i.node.Allocator.Counts().Gated}
-	if err := i.node.Gate.GetScanError(); err != nil {
-		report.ScanError = err.Error()
-	}
+	report := view.BuildKernelReport(i.node)
 	if collector := i.runtimes.collector.Load(); collector != nil {
 		report.SuspectedLeakCount = collector.CountSuspectedLeaks()
 	}
-	for _, finding := range i.node.Gate.ListFindings() {
-		if finding.IsUnallocated {
-			report.UnallocatedCount++
-		}
-		if finding.IsDuplicate() {
-			report.DuplicateCount++
-		}
-		if len(report.Mismatches) < api.MaxMismatchCount {
-			report.Mismatches = append(report.Mismatches, i.describeFinding(finding))
-		}
-	}
 	return report
-}
-
-func (i *instance) describeFinding(finding gate.Finding) api.Mismatch {
-	message := fmt.Sprintf("configured in %q", finding.Namespaces[0].Path)
-	if finding.IsHidden {
-		message = fmt.Sprintf("possibly in use on an interface without an address in %q", finding.Namespaces[0].Path)
-	} else if finding.IsDuplicate() {
-		message = fmt.Sprintf("DUPLICATE in %d namespaces: %s and %q", len(finding.Namespaces), message, finding.Namespaces[1].Path)
-	}
-	if holder, isHeld := i.node.Allocator.LookupOffset(finding.Offset); isHeld {
-		message += ", allocated to " + allocator.DescribeHolder(holder.Name, holder.ID)
-	}
-	if finding.ReleasedID != "" {
-		message += fmt.Sprintf(", although %q has released it", finding.ReleasedID)
-	} else if finding.IsUnallocated {
-		message += ", but not allocated"
-	}
-	if finding.ClaimErr != nil {
-		message += fmt.Sprintf("; this host cannot claim it: %v", finding.ClaimErr)
-	}
-	if holder, isHeld := errors.AsType[*allocator.RemoteHolderError](finding.ClaimErr); isHeld && holder.IsHostInterface() {
-		message += fmt.Sprintf("; if hosts share it, run `ringlet reserve --shared %s`", i.node.Allocator.Plan().ToAddress(finding.Offset))
-	}
-	return api.Mismatch{Address: i.node.Allocator.Plan().ToAddress(finding.Offset), Message: message}
 }

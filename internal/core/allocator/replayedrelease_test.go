@@ -11,7 +11,7 @@ import (
 
 var releasedSpan = block.NewSpan(10, 11)
 
-// releaseStartingContainer gates releasedSpan, with a namespace and a configuration timeout.
+// releaseStartingContainer gates releasedSpan, with a namespace and a configuration timeout that has passed.
 func releaseStartingContainer(t *testing.T) *fixture {
 	f := newFixture(t, releasedSpan)
 	f.EnableGate(func(bool) {})
@@ -21,6 +21,7 @@ func releaseStartingContainer(t *testing.T) *fixture {
 	f.allocateWithAttributes(t, "web", webAttributes)
 	f.MarkStarting("web", time.Second)
 	f.Release("web")
+	f.now += time.Second
 	return f
 }
 
@@ -30,12 +31,11 @@ func TestRestartDoesNotReviveAReleaseThatHasPassedTheGate(t *testing.T) {
 	restarted := f.restoreInBoot(t, 1)[0]
 	// This snapshot precedes the first scan.
 	for _, restored := range []*fixture{restarted, restarted.restoreInBoot(t, 1)[1]} {
-		require.Empty(t, restored.ListStarting())
 		ticket := restored.BeginScan()
 		require.True(t, ticket.Gated.Contains(releasedSpan.First))
 		require.Empty(t, ticket.Attachable)
 		entryCount := len(restored.entries)
-		restored.FinishScan(ticket, block.NewSet(), true)
+		require.Empty(t, restored.FinishScan(ticket, block.NewSet(), true))
 		require.Len(t, restored.entries, entryCount, "a restart logs no pass twice")
 	}
 }

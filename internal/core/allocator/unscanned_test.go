@@ -84,9 +84,12 @@ func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
 	f.allocateOffset(t, "web")
 	f.MarkStarting("web", time.Second)
 	f.Release("web")
-	for boot, expected := range map[Boot]map[block.Offset]time.Duration{1: {10: time.Second}, 2: {}} {
+	for boot, expectedCount := range map[Boot]int{1: 1, 2: 0} {
 		for _, restored := range f.restoreInBoot(t, boot) {
-			require.Equal(t, expected, restored.ListStarting())
+			restored.now += time.Second - 1
+			require.Len(t, restored.FinishScan(restored.BeginScan(), block.NewSet(), true), expectedCount)
+			restored.now++
+			require.Empty(t, restored.FinishScan(restored.BeginScan(), block.NewSet(), true))
 		}
 	}
 }

@@ -50,7 +50,9 @@ type record struct {
 	// isUnseen means that isUnlocated is set, and that no scan has found the address while it was allocated.
 	isUnseen bool
 	// earlierPass says whether a replayed release had passed before the restart.
-	earlierPass          Pass
+	earlierPass Pass
+	// configurationTimeout is positive while the holder may be a starting container, whose address no scan can find
+	// yet. The address counts as configured until a scan finds it, or begins that long after Since.
 	configurationTimeout time.Duration
 }
 

@@ -3,7 +3,6 @@ package quarantine
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
@@ -95,20 +94,6 @@ func (q *Quarantine) CollectUnowned(reported *block.Set) *block.Set {
 	}
 	used.Subtract(q.holds.GetOwned())
 	return used
-}
-
-// ListStarting returns the ConfigurationTimeout of each release of this boot that has one. It omits one that
-// has passed, and one that another host owns, because a log below cluster version 4 records no pass.
-func (q *Quarantine) ListStarting() map[block.Offset]time.Duration {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	timeouts, boot := map[block.Offset]time.Duration{}, q.list.config.GetBoot()
-	for offset, released := range q.list.records {
-		if released.configurationTimeout > 0 && released.boot == boot && released.earlierPass != PassLogged && q.holds.IsOwned(offset) {
-			timeouts[offset] = released.configurationTimeout
-		}
-	}
-	return timeouts
 }
 
 // HasStarted reports whether a scan has found the allocated offset since its latest request.

@@ -3,6 +3,7 @@ package quarantine
 import (
 	"runtime"
 	"slices"
+	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hold"
@@ -33,9 +34,12 @@ type Ticket struct {
 	IsSearchAwaited bool
 	// IsSearchPending tells FinishScan that this search has not ended in time.
 	IsSearchPending bool
+	// Attached tells FinishScan the offsets of Attachable whose namespace has the address or may hide it.
+	Attached []block.Offset
 	// Commands holds the callbacks of AwaitScan, which the caller must run after FinishScan.
 	Commands []func()
 
+	beganAt time.Duration
 	// These fields are copies of the List's.
 	lastNumber, lastSearchedNumber, scanCount uint64
 	waiters                                   []func()
@@ -82,7 +86,7 @@ func (q *Quarantine) BeginScan() Ticket {
 	allocated := q.holds.GetHeld(hold.Allocated)
 	list.unrequested = *allocated.Copy()
 
-	ticket.lastNumber, ticket.scanCount = list.lastNumber, list.scanCount
+	ticket.beganAt, ticket.lastNumber, ticket.scanCount = list.config.Loop.Now(), list.lastNumber, list.scanCount
 	ticket.Gated = q.holds.GetHeld(hold.Quarantined).Copy()
 	ticket.Assigned.Or(&allocated.Bitmap)
 	ticket.Unseen.Or(&allocated.CopyDifference(&list.started).Bitmap)
@@ -94,15 +98,19 @@ func (q *Quarantine) BeginScan() Ticket {
 	return ticket
 }
 
-// finishReplay precedes the first scan. A release that had passed needs no second search if
-// another host owns its address, and may allocate it at any time. A grant of that address is then usable.
+// finishReplay precedes the first scan.
 func (l *List) finishReplay() {
 	l.lastReplayedNumber, l.awaitsFirstScan = l.lastNumber, true
 	for offset, replayed := range l.records {
+		// Another host may allocate such an address at any time, so a second search protects nothing.
 		if replayed.earlierPass == PassLogged && !l.holds.IsOwned(offset) {
 			replayed.isUnseen = false
-			l.records[offset] = replayed
 		}
+		// In a log below cluster version 4, only the transfer of an address shows that it has passed.
+		if replayed.boot != l.config.GetBoot() || replayed.earlierPass == PassLogged || !l.holds.IsOwned(offset) {
+			replayed.configurationTimeout = 0
+		}
+		l.records[offset] = replayed
 	}
 }
 
@@ -154,8 +162,10 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 	if !list.config.IsClosed() {
 		q.exempt.Clear()
 	}
-	configured = configured.CopyDifference(&q.exempt)
-	list.addConfigured(configured)
+	found := configured.Copy()
+	found.AddMany(ticket.Attached)
+	found.Subtract(&q.exempt)
+	list.addFound(found)
 	if isComplete && ticket.scanCount > list.unreservedScanCount {
 		q.holds.RemoveHolds(hold.Quarantined, &list.unreserved)
 		list.unreserved = block.Set{}
@@ -172,7 +182,11 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 			continue
 		}
 		// A reserved address is never free, and the end of its reservation quarantines it again.
-		isFound := configured.Contains(key.offset) && (quarantined.ReleasedID != "" || !q.holds.HasHold(hold.Reserved, key.offset))
+		isFound := found.Contains(key.offset) && (quarantined.ReleasedID != "" || !q.holds.HasHold(hold.Reserved, key.offset))
+		if configured.Contains(key.offset) || ticket.beganAt >= quarantined.Since+quarantined.configurationTimeout {
+			quarantined.configurationTimeout = 0
+		}
+		isFound = isFound || quarantined.configurationTimeout > 0
 		awaitsSearch := ticket.IsSearchPending && ticket.needsSearch(quarantined)
 		awaitsCleanup := q.holds.HasHold(hold.Cleanup, key.offset)
 		if isComplete && !isFound && !awaitsSearch && !awaitsCleanup && quarantined.number <= ticket.lastNumber {
@@ -196,10 +210,10 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 	return remaining
 }
 
-// addConfigured gives a record to each address of configured that is neither allocated nor reserved.
-func (l *List) addConfigured(configured *block.Set) {
-	l.started.Or(&configured.CopyIntersection(&l.unrequested).Bitmap)
-	for _, offset := range configured.CopyDifference(l.holds.GetHeld(hold.Allocated)).ToArray() {
+// addFound gives a record to each address of found that is neither allocated nor reserved.
+func (l *List) addFound(found *block.Set) {
+	l.started.Or(&found.CopyIntersection(&l.unrequested).Bitmap)
+	for _, offset := range found.CopyDifference(l.holds.GetHeld(hold.Allocated)).ToArray() {
 		if _, hasRecord := l.records[offset]; !hasRecord && !l.holds.HasHold(hold.Reserved, offset) {
 			l.addRecord(Release{Offset: offset})
 		}

@@ -93,8 +93,6 @@ type Gate struct {
 	beganAt, scannedAt time.Duration
 	latestDuration     time.Duration
 	gated              []allocator.GatedAddress
-	// startDeadlines holds the arguments of ExpectConfiguration.
-	startDeadlines map[block.Offset]time.Duration
 	// claimErrors holds the latest failure to claim each configured address of another host.
 	claimErrors  map[block.Offset]error
 	isClaiming   map[block.Offset]bool
@@ -111,7 +109,7 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
-		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{}, startDeadlines: map[block.Offset]time.Duration{},
+		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
 	local.EnableGate(g.requestScan)
@@ -119,10 +117,7 @@ func New(environment *env.Environment, local *allocator.Allocator, scanner Scann
 }
 
 // Start begins the first scan, which covers the releases in the restored log.
-func (g *Gate) Start() {
-	g.restoreStarting()
-	g.beginScan()
-}
+func (g *Gate) Start() { g.beginScan() }
 
 // SubscribeToScans calls subscriber after each scan.
 func (g *Gate) SubscribeToScans(subscriber func()) { g.subscribers = append(g.subscribers, subscriber) }
@@ -203,11 +198,8 @@ func (g *Gate) beginScan() {
 	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
 		g.scannedAt, g.scannedSize = beganAt, planSize
-		configured := g.selectConfigured(scan)
-		g.addStarting(configured)
-		configured.AddMany(scan.Attached)
-		ticket.IsSearchPending = scan.IsSearchPending
-		g.gated = g.local.FinishScan(ticket, configured, scan.Err == nil)
+		ticket.IsSearchPending, ticket.Attached = scan.IsSearchPending, scan.Attached
+		g.gated = g.local.FinishScan(ticket, g.selectConfigured(scan), scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.latestDuration = false, now-beganAt
 		g.restUntil = now + min(g.latestDuration, slowScanTime)

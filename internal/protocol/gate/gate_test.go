@@ -37,7 +37,10 @@ func (f *fixture) Append(env.EntryKind, []byte) uint64 {
 }
 
 // newFixture has released ownedOffset from containerNamespace. A scan has begun since.
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newStartingFixture(t, 0) }
+
+// newStartingFixture is newFixture for a container that may configure its address within timeout of the release.
+func newStartingFixture(t *testing.T, timeout time.Duration) *fixture {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	f := &fixture{}
@@ -50,6 +53,7 @@ func newFixture(t *testing.T) *fixture {
 	allocation, err := f.local.Allocate(allocator.Request{ID: "web"})
 	require.NoError(t, err)
 	f.local.SetAttributes(allocation, allocator.Attributes{Namespace: containerNamespace})
+	f.local.MarkStarting("web", timeout)
 	f.local.Release("web")
 	f.runFor(batchDelay)
 	return f
@@ -90,23 +94,19 @@ func locateAddress(offset block.Offset, namespaces ...allocator.Namespace) map[b
 func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
 	offsets, moved := []block.Offset{ownedOffset}, locateAddress(ownedOffset, allocator.Namespace{Inode: 3})
 	for name, test := range map[string]struct {
-		scan                       Scan
-		isStarting, passesComplete bool
+		scan                 Scan
+		passesComplete       bool
+		configurationTimeout time.Duration
 	}{
 		"not found":                              {passesComplete: true},
 		"hidden in a sandbox":                    {scan: Scan{Attached: offsets}},
 		"moved to a container":                   {scan: Scan{Configured: moved}},
 		"in another container's private network": {scan: Scan{Private: moved}, passesComplete: true},
 		"moved to the host":                      {scan: Scan{Host: hostNamespace, Configured: locateAddress(ownedOffset, hostNamespace)}},
-		"not configured yet":                     {isStarting: true},
+		"not configured yet":                     {configurationTimeout: time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			complete, incomplete := newFixture(t), newFixture(t)
-			for _, f := range []*fixture{complete, incomplete} {
-				if test.isStarting {
-					f.ExpectConfiguration(ownedOffset, time.Hour)
-				}
-			}
+			complete, incomplete := newStartingFixture(t, test.configurationTimeout), newStartingFixture(t, test.configurationTimeout)
 			complete.finishScan(test.scan)
 			test.scan.Err = errIncomplete
 			incomplete.finishScan(test.scan)
@@ -117,8 +117,7 @@ func TestAddressPassesOnlyIfItIsProvedAbsent(t *testing.T) {
 }
 
 func TestStartingAddressPassesAfterAScanThatBeginsAfterItsDeadline(t *testing.T) {
-	f := newFixture(t)
-	f.ExpectConfiguration(ownedOffset, f.scheduler.Now())
+	f := newStartingFixture(t, batchDelay+time.Millisecond)
 	f.runFor(time.Second)
 	f.finishScan(Scan{})
 	require.True(t, f.isGated())
@@ -127,9 +126,11 @@ func TestStartingAddressPassesAfterAScanThatBeginsAfterItsDeadline(t *testing.T)
 }
 
 func TestStartingAddressPassesOnceItHasBeenConfiguredAndRemoved(t *testing.T) {
-	f := newFixture(t)
-	f.ExpectConfiguration(ownedOffset, time.Hour)
-	f.finishScan(Scan{Configured: locateAddress(ownedOffset, containerNamespace)})
+	f := newStartingFixture(t, time.Hour)
+	f.finishScan(Scan{Attached: []block.Offset{ownedOffset}})
+	f.finishNextScan(t, Scan{})
+	require.True(t, f.isGated(), "an interface without the address does not show that it was configured")
+	f.finishNextScan(t, Scan{Configured: locateAddress(ownedOffset, containerNamespace)})
 	f.finishNextScan(t, Scan{})
 	require.False(t, f.isGated())
 }

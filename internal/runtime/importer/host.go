@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"ringlet/internal/api"
-	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/view"
 )
 
 // Host is the daemon's side of an import: it decides, and remembers, whether this host's is complete.
@@ -20,9 +20,7 @@ type Host struct {
 	// AwaitLoop runs start on the event loop, and returns the error that it passes to done.
 	AwaitLoop func(start func(done func(error))) error
 	// RecordNamespaces gives each allocation the namespace in which a new scan finds its address.
-	RecordNamespaces func() error
-	// DescribeFinding runs on the event loop.
-	DescribeFinding     func(gate.Finding) api.Mismatch
+	RecordNamespaces    func() error
 	ConvertStorageError func(error) error
 
 	hasImported atomic.Bool
@@ -108,7 +106,7 @@ func (h *Host) collectClaimErrors() error {
 	var failures []error
 	for _, finding := range h.Node.Gate.ListFindings() {
 		if finding.ClaimErr != nil && len(failures) < api.MaxMismatchCount {
-			mismatch := h.DescribeFinding(finding)
+			mismatch := view.DescribeFinding(h.Node.Allocator, finding)
 			failures = append(failures, fmt.Errorf("%s is %s", mismatch.Address, mismatch.Message))
 		}
 	}

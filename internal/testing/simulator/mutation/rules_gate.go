@@ -13,7 +13,9 @@ var gateMutations = []Mutation{
 	removeGateRule("release-skips-gate", "core/quarantine/list.go", "l.addRecord(release)", "l.holds.BeginReuseDelay(release.Offset, l.config.Loop.Now())"),
 	removeGateRule("claim-skips-gate", "core/hold/rules.go", `"quarantined", TierNever, NamedIfConfigured`, `"quarantined", TierNever, NamedAlways`),
 	removeGateRule("configured-address-stays-free", "core/quarantine/scan.go", "l.addRecord(Release{Offset: offset})", ""),
-	removeGateRule("hidden-address-passes", "protocol/gate/gate.go", "configured.AddMany(scan.Attached)", ""),
+	removeGateRule("hidden-address-passes", "protocol/gate/gate.go", "scan.IsSearchPending, scan.Attached", "scan.IsSearchPending, nil"),
+	removeTestedRule("starting-address-passes", Test{"internal/protocol/gate", "TestStartingAddress"},
+		Edit{"core/quarantine/scan.go", "isFound = isFound || quarantined.configurationTimeout > 0", ""}),
 	removeTestedRule("allocation-during-first-scan", Test{"internal/core/allocator", "TestNothingIsAssigned"},
 		Edit{"core/quarantine/scan.go", "l.lastNumber, true", "l.lastNumber, false"}),
 	removeTestedRule("incomplete-first-scan-opens", Test{"internal/core/allocator", "TestNothingIsAssigned"},
@@ -55,7 +57,7 @@ var gateMutations = []Mutation{
 }
 
 func removeGuestRule(name, oldText, newText string) Mutation {
-	return removeTestedRule(name, Test{"internal/daemon", "TestAddressThatAGuest|TestAnswerOfABusyGuest|TestGuestThat|TestTapThat"}, Edit{"daemon/guests.go", oldText, newText})
+	return removeTestedRule(name, Test{"internal/runtime/scan", "TestAddressThatAGuest|TestAnswerOfABusyGuest|TestGuestThat|TestTapThat"}, Edit{"runtime/scan/guests.go", oldText, newText})
 }
 
 func removeScanRule(name, file, oldText, newText string) Mutation {

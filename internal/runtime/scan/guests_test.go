@@ -1,4 +1,4 @@
-package daemon
+package scan
 
 import (
 	"errors"
@@ -12,6 +12,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/testing/knownbug"
@@ -26,7 +27,7 @@ func scanWithGuest(t *testing.T, prober *guestProber, guest netns.Guest) (isGate
 		return map[int]netns.Guest{1: guest}, nil
 	}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}}
-	prober.addGuestAddresses(&scan, allocator.ScanTicket{Unlocated: []block.Offset{8}, Unseen: block.NewSet(block.NewSpan(8, 10))}, block.NewPlan(addresses))
+	prober.addGuestAddresses(&scan, quarantine.Ticket{Unlocated: []block.Offset{8}, Unseen: block.NewSet(block.NewSpan(8, 10))}, block.NewPlan(addresses))
 	return scan.Configured[8] != nil, probed
 }
 

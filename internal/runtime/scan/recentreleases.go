@@ -1,4 +1,4 @@
-package daemon
+package scan
 
 import (
 	"maps"
@@ -7,22 +7,22 @@ import (
 	"sync"
 	"time"
 
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/quarantine"
 )
 
 // releaseRetention exceeds the time for which a neighbor trusts an ARP entry, by default at most 45 s.
 const releaseRetention = time.Minute
 
-// recentReleases holds the addresses that other containers may still have in their ARP caches. It is safe for concurrent use.
-type recentReleases struct {
+// RecentReleases holds the addresses that other containers may still have in their ARP caches. It is safe for concurrent use.
+type RecentReleases struct {
 	mutex     sync.Mutex
 	scannedAt map[netip.Addr]time.Time
 	prunedAt  time.Time
 }
 
 // recordScan takes the released addresses of ticket. None can leave the host before such a scan.
-func (r *recentReleases) recordScan(ticket allocator.ScanTicket, plan *block.Plan) {
+func (r *RecentReleases) recordScan(ticket quarantine.Ticket, plan *block.Plan) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
@@ -38,7 +38,8 @@ func (r *recentReleases) recordScan(ticket allocator.ScanTicket, plan *block.Pla
 	}
 }
 
-func (r *recentReleases) listAddresses() []netip.Addr {
+// ListAddresses returns the addresses in no particular order.
+func (r *RecentReleases) ListAddresses() []netip.Addr {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Collect(maps.Keys(r.scannedAt))

@@ -1,4 +1,4 @@
-package daemon
+package scan
 
 import (
 	"sync/atomic"
@@ -16,7 +16,7 @@ const (
 // because any container can make that search take minutes.
 type holderSearcher struct {
 	searchHolders func() error
-	// beginSearch is allocator.Allocator.BeginSearch.
+	// beginSearch is quarantine.Quarantine.BeginSearch.
 	beginSearch func() (finishSearch func(needsScan bool))
 	// requests has a capacity of 1, as has each of its elements.
 	requests chan chan error

@@ -1,4 +1,4 @@
-package daemon
+package scan
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 )
@@ -55,7 +56,7 @@ type guestProber struct {
 	nextOffset block.Offset
 }
 
-func (g *guestProber) addGuestAddresses(scan *gate.Scan, ticket allocator.ScanTicket, plan *block.Plan) {
+func (g *guestProber) addGuestAddresses(scan *gate.Scan, ticket quarantine.Ticket, plan *block.Plan) {
 	var gated block.Set
 	gated.AddMany(ticket.Unlocated)
 	unseen := ticket.Unseen.Copy()

@@ -1,18 +1,20 @@
-package daemon
+package scan
 
 import (
 	"errors"
+	"log/slog"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
-	"ringlet/internal/protocol/node"
 )
 
 func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
@@ -33,28 +35,32 @@ func TestConvertedScanKeepsEveryHolderAndItsIncompleteness(t *testing.T) {
 	}, convertScan(scan, block.NewPlan(addresses)))
 }
 
+type noCleanup struct{}
+
+func (noCleanup) BeginScan(quarantine.Ticket, time.Duration) bool { return false }
+
+func (noCleanup) RunScan(_ quarantine.Ticket, readNamespaces func() gate.Scan) gate.Scan {
+	return readNamespaces()
+}
+
 // The node opens its allocator once the scanner has returned.
 func TestFirstScanEndsBeforeTheScannerReturns(t *testing.T) {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	loop := eventloop.Start()
 	defer loop.Stop()
-	i := &instance{
-		config: &Config{Runtimes: RuntimesConfig{Scan: "peers"}}, loop: loop, lifetime: t.Context(),
-		node: &node.Node{Allocator: allocator.New(addresses, 0, loop, nil)},
-	}
-	scanner, err := i.newScanner()
-	require.NoError(t, err)
+	local := allocator.New(addresses, 0, loop, nil)
+	scanner := Start(t.Context(), Config{Mode: Peers, Loop: loop, Logger: slog.New(slog.DiscardHandler), Allocator: local, Cleanup: noCleanup{}})
 	results := make(chan bool)
 	loop.Post(func() {
 		hasEnded := false
-		scanner(i.node.Allocator.BeginScan(), func(gate.Scan) { hasEnded = true })
+		scanner.StartScan(local.Quarantine.BeginScan(), func(gate.Scan) { hasEnded = true })
 		results <- hasEnded
 	})
 	require.True(t, <-results)
 }
 
 func TestUnknownScanModeIsRefused(t *testing.T) {
-	_, err := (&instance{config: &Config{Runtimes: RuntimesConfig{Scan: "peer"}}}).newScanner()
+	_, err := ParseMode("peer")
 	require.ErrorContains(t, err, "expected all, peers or off")
 }
