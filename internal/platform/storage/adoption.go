@@ -84,6 +84,10 @@ func (a *Adoption) planSteps(options Options) error {
 	isReadable := current.IsUsable() || current.Cause == provenance.CauseMoved
 	isEmpty := current.IsFileMissing || (isReadable && current.Sequence == 0)
 	switch {
+	case archivePath == "" && current.Cause == provenance.CauseMissing && found.Mirror.IsOwn():
+		// In a pod, only the daemon sees that the node's disk is unmounted.
+		a.steps = append(a.steps, w.adoptMirror)
+		return nil
 	case archivePath == "":
 	case options.ArchiveName != "" || isEmpty,
 		w.hasServedInPlaceOf(current, archivePath) && !mayHaveAllocated(current.Contents, options):

@@ -118,3 +118,14 @@ func TestMirrorDoesNotUndoAResetWithAnotherRuntimeDirectory(t *testing.T) {
 	require.NoError(t, Reset(options))
 	host.openStore(Fresh)
 }
+
+// In a pod whose data directory is a symbolic link, a command sees other mount points than the daemon.
+func TestAdoptStateAcceptsAnUnmountThatOnlyTheDaemonSees(t *testing.T) {
+	host, disk := startUnmountedHost(t)
+	killStore(host.store)
+	disk.mountPoint = "/elsewhere"
+	require.NoError(t, host.adoptState())
+	disk.mountPoint = "/"
+	host.openStore(Intact)
+	host.requireSurvivesReboot()
+}
