@@ -8,6 +8,6 @@ var versionMutations = []Mutation{
 		returnEarly("protocol/node/migrate.go", "migrateState() error", "nil")),
 	removeTestedRule("joiner-keeps-a-lower-version", Test{"internal/protocol/overlay", "TestJoinerOfAClusterBelowVersion4"},
 		Edit{"core/replica/genesis.go", "r.flags = MinPeerVersion.Flags()", ""}),
-	removeTestedRule("older-daemon-is-a-peer", Test{"internal/protocol/overlay", ""},
+	removeTestedRule("older-daemon-is-a-peer", Test{"internal/protocol/overlay", "TestInvalidFrameClosesLinkWithReason"},
 		Edit{"protocol/overlay/preamble.go", "maxVersion < replica.MinPeerVersion", "maxVersion < replica.Version2"}),
 }
