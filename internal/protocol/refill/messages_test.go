@@ -32,8 +32,6 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 	testCases := []testCase{
 		{0, body{2: other, 3: 10}},
 		{0, body{2: self, 7: body{2: [][]int{{0, 300}}}}},
-		{16, body{1: body{2: [][]int{{0, 300}}}, 2: self}},
-		{18, body{1: body{2: [][]int{{0, 300}}}, 2: self, 3: 1}},
 		{1, body{3: otherOffer}},
 		{1, body{2: outside, 3: ownOffer}},
 		{3, otherOffer},

@@ -90,7 +90,7 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 }
 
 // A restored image has a pending export, which the peers hold joined to a later export that the image lacks.
-// From cluster version 3, their sequences keep the two apart.
+// Their sequences keep the two apart.
 func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
 	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}

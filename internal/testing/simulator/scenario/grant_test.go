@@ -93,8 +93,7 @@ func TestCoalescingCannotOutrankATakeover(t *testing.T) {
 	})
 }
 
-// A donor's disk hangs before a grant, and a crash loses the grant. From cluster version 3 the
-// publication of the grant's sequence raises the barrier too, so this cluster has version 2.
+// A donor's disk hangs before a grant, and a crash loses the grant.
 func TestGrantIsDurableBeforeItLeavesTheDonor(t *testing.T) {
 	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}
