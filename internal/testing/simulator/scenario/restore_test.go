@@ -66,7 +66,7 @@ func TestExportThatARestoredHostHasLostIsNeverDecided(t *testing.T) {
 	})
 }
 
-// The round that omits the export changes no row, so only that omission causes the round after which it expires.
+// The round that omits the export changes no row, but must be followed by one after which the export expires.
 func TestLostExportExpiresInAnIdleSite(t *testing.T) {
 	runAtVersion(t, replica.Version4, 4, 3, func(d *transferDriver) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
