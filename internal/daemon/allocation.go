@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/request"
@@ -58,7 +59,7 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
-	allocation.Kind = allocator.SelectAPIKind(id, body.IsImported)
+	allocation.Kind = container.SelectAPIKind(id, body.IsImported)
 	if remote, isRemote := caller.(server.Caller); isRemote {
 		allocation.AwaitDelivery = remote.AwaitDelivery
 	}

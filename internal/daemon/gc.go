@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/scan"
 )
@@ -69,7 +69,7 @@ type operatorStore struct {
 func (s operatorStore) ReleaseUnchanged(ctx context.Context, batch gc.Batch) (gc.Batch, error) {
 	for _, candidate := range batch.Candidates {
 		// A CNI candidate's namespace is gone, so its container is not starting.
-		if allocation, _ := s.instance.node.Allocator.LookupID(candidate.ID); allocation.Kind == allocator.KindDocker {
+		if allocation, _ := s.instance.node.Allocator.LookupID(candidate.ID); allocation.Kind == container.KindDocker {
 			scan.ProtectStartingContainer(s.instance.node.Allocator, candidate.ID, s.instance.loop.Now())
 		}
 	}

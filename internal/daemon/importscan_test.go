@@ -12,7 +12,9 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/node"
@@ -28,7 +30,7 @@ type scanFixture struct {
 }
 
 // newScanFixture has allocated offset 2, its only one, to "web".
-func newScanFixture(t *testing.T, kind allocator.Kind, namespace allocator.Namespace) *scanFixture {
+func newScanFixture(t *testing.T, kind container.Kind, namespace allocator.Namespace) *scanFixture {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	loop, logger := eventloop.Start(), slog.New(slog.DiscardHandler)
@@ -37,7 +39,7 @@ func newScanFixture(t *testing.T, kind allocator.Kind, namespace allocator.Names
 	f := &scanFixture{instance: &instance{loop: loop, lifetime: t.Context(), node: &node.Node{Allocator: local}}}
 	f.runtimes.gcStore = gc.NewLocalStore(runtimetest.NewHost(t), 1, logger)
 	f.runOnLoop(func() {
-		scanner := func(_ allocator.ScanTicket, done func(gate.Scan)) { done(f.scan) }
+		scanner := func(_ quarantine.Ticket, done func(gate.Scan)) { done(f.scan) }
 		f.node.Gate = gate.New(&env.Environment{Loop: loop, Logger: logger, Counters: env.Counters{}}, local, scanner, gate.Host{IsImporting: func() bool { return false }})
 		local.SetMode(allocator.Open)
 		local.Adopt(block.NewSpan(2, 3))
@@ -74,7 +76,7 @@ func TestImportNeedsACompleteScanAndAnAddressForEachSandbox(t *testing.T) {
 		"failed scan with --force":   {scan: gate.Scan{Err: os.ErrClosed}, isForced: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newScanFixture(t, allocator.KindImported, test.recorded)
+			f := newScanFixture(t, container.KindImported, test.recorded)
 			f.runOnLoop(func() { f.scan = test.scan })
 			err := f.newImportHost("").ClaimConfigured(test.isForced)
 			require.Equal(t, test.isAccepted, err == nil, "%s: %v", name, err)
@@ -85,16 +87,16 @@ func TestImportNeedsACompleteScanAndAnAddressForEachSandbox(t *testing.T) {
 func TestReleaseOfAStartingContainerIsGatedUntilItsRuntimeTimeout(t *testing.T) {
 	known := allocator.Namespace{Path: "/run/web", Inode: 1}
 	for _, test := range []struct {
-		kind      allocator.Kind
+		kind      container.Kind
 		namespace allocator.Namespace
 		// expected says whether the address is gated after 2.5 s, 25 s and 250 s.
 		expected [3]bool
 	}{
-		{allocator.KindCNI, known, [3]bool{true}},
-		{allocator.KindDocker, allocator.Namespace{}, [3]bool{true, true}},
-		{kind: allocator.KindCNI},
-		{kind: allocator.KindDocker, namespace: known},
-		{kind: allocator.KindPlain},
+		{container.KindCNI, known, [3]bool{true}},
+		{container.KindDocker, allocator.Namespace{}, [3]bool{true, true}},
+		{kind: container.KindCNI},
+		{kind: container.KindDocker, namespace: known},
+		{kind: container.KindPlain},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, startTime := newScanFixture(t, test.kind, test.namespace), time.Now()
@@ -102,7 +104,7 @@ func TestReleaseOfAStartingContainerIsGatedUntilItsRuntimeTimeout(t *testing.T) 
 			f.node.Allocator.Release("web")
 			for index, elapsed := range []time.Duration{2500 * time.Millisecond, 25 * time.Second, 250 * time.Second} {
 				time.Sleep(elapsed - time.Since(startTime))
-				_, isGated := f.node.Allocator.LookupGated(2)
+				_, isGated := f.node.Allocator.Quarantine.LookupGated(2)
 				require.Equal(t, test.expected[index], isGated, "%+v after %s", test, elapsed)
 			}
 		})

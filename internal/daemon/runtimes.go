@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
@@ -140,11 +141,11 @@ func inspectNamespace(i *instance, namespace netns.Reference) (inspection, error
 // allocateWithReplacement frees the static address of a container that is gone, if a
 // new container asks for it.
 func (i *instance) allocateWithReplacement(allocation request.Allocation) (request.Result, error) {
-	isContainer := allocation.Namespace.IsKnown() || allocation.Kind == allocator.KindDocker
+	isContainer := allocation.Namespace.IsKnown() || allocation.Kind == container.KindDocker
 	if collector := i.runtimes.collector.Load(); allocation.IsClaim && isContainer && collector != nil {
 		allocation.Replacer = replacer{i, collector, allocation.Attributes}
 	}
-	if allocation.Kind == allocator.KindCNI {
+	if allocation.Kind == container.KindCNI {
 		allocation.Uptime = spool.ReadUptime()
 	}
 	deadline := time.Now().Add(cleanup.FlowDeletionTimeout)

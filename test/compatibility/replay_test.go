@@ -11,7 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/daemon/daemontest"
@@ -22,7 +22,7 @@ import (
 
 // replayedState is what a host saves from cluster version 3 and the local API does not report.
 type replayedState struct {
-	AllocationKinds map[string]allocator.Kind `json:"allocation_kinds"`
+	AllocationKinds map[string]container.Kind `json:"allocation_kinds"`
 	// Vector is by identity and incarnation, HookStatuses by host name, and ClosureProgress by open domain.
 	Vector          map[string]uint32                `json:"vector"`
 	HookStatuses    map[string]string                `json:"hook_statuses"`
@@ -58,7 +58,7 @@ func restoreNode(t *testing.T, host *daemontest.Host) *node.Node {
 func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
 	restored := restoreNode(t, host)
 	state := &replayedState{
-		AllocationKinds: map[string]allocator.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
+		AllocationKinds: map[string]container.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
 		ClosureProgress: map[string]epoch.ClosureProgress{}, Entries: map[string]string{},
 	}
 	state.ChangeCount, _ = restored.Allocator.GetChangeCount()

@@ -63,7 +63,7 @@ type Allocation struct {
 // Allocator holds a host's adopted addresses and its allocations.
 type Allocator struct {
 	// Quarantine shares the allocator's mutex.
-	*quarantine.Quarantine
+	Quarantine *quarantine.Quarantine
 
 	plan         atomic.Pointer[block.Plan]
 	lastRevision atomic.Uint64

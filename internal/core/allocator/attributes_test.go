@@ -26,7 +26,7 @@ func (f *fixture) restoreInBoot(t *testing.T, boot Boot) []*fixture {
 	var all []*fixture
 	for _, entries := range [][]logEntry{f.entries, snapshot.entries} {
 		restored := newFixture(t)
-		restored.EnableGate(func(bool) {})
+		restored.Quarantine.EnableGate(func(bool) {})
 		for _, entry := range entries {
 			require.NoError(t, restored.Restore(entry.kind, entry.payload))
 		}

@@ -12,11 +12,11 @@ import (
 
 func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	listRemainingIDs := func(configured ...block.Span) (ids []string) {
-		ticket := f.BeginScan()
+		ticket := f.Quarantine.BeginScan()
 		ticket.IsSearchPending = true
-		for _, entry := range f.FinishScan(ticket, block.NewSet(configured...), true) {
+		for _, entry := range f.Quarantine.FinishScan(ticket, block.NewSet(configured...), true) {
 			ids = append(ids, entry.ReleasedID)
 		}
 		return ids
@@ -29,34 +29,34 @@ func TestPendingSearchDelaysOnlyTheReleasesThatNeedIt(t *testing.T) {
 	require.Empty(t, listRemainingIDs(block.NewSpan(seenOffset, seenOffset+1)))
 
 	f.Release("earlier")
-	finishSearch := f.BeginSearch()
+	finishSearch := f.Quarantine.BeginSearch()
 	for _, id := range []string{"seen", "recorded", "later"} {
 		f.Release(id)
 	}
 	require.Equal(t, []string{"earlier", "later"}, listRemainingIDs())
 	finishSearch(true)
 	require.Equal(t, []string{"later"}, listRemainingIDs())
-	f.BeginSearch()(true)
+	f.Quarantine.BeginSearch()(true)
 	require.Empty(t, listRemainingIDs())
 }
 
 func TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	isSearchAwaited := func() bool {
-		ticket := f.BeginScan()
+		ticket := f.Quarantine.BeginScan()
 		require.True(t, ticket.IsExhaustive)
 		ticket.IsSearchPending = true
-		f.FinishScan(ticket, block.NewSet(), true)
+		f.Quarantine.FinishScan(ticket, block.NewSet(), true)
 		return ticket.IsSearchAwaited
 	}
 	require.True(t, isSearchAwaited())
 	f.allocateOffset(t, "unseen")
 	f.Release("unseen")
 	require.False(t, isSearchAwaited())
-	f.AwaitGate(block.NewSet(block.NewSpan(10, 20)), func() {})
+	f.Quarantine.AwaitGate(block.NewSet(block.NewSpan(10, 20)), func() {})
 	require.True(t, isSearchAwaited())
-	f.AwaitScan(func() {})
+	f.Quarantine.AwaitScan(func() {})
 	require.True(t, isSearchAwaited())
 	require.False(t, isSearchAwaited())
 }
@@ -64,14 +64,14 @@ func TestScanAwaitsTheSearchOnlyForAStartACommandOrARequest(t *testing.T) {
 func TestAddressThatOnlyTheFirstSlowSearchFindsIsNotAllocated(t *testing.T) {
 	hidden := block.NewSpan(10, 11)
 	f := newFixture(t, hidden)
-	f.EnableGate(func(bool) {})
-	ticket, finishSearch := f.BeginScan(), f.BeginSearch()
+	f.Quarantine.EnableGate(func(bool) {})
+	ticket, finishSearch := f.Quarantine.BeginScan(), f.Quarantine.BeginSearch()
 	ticket.IsSearchPending = true
-	f.FinishScan(ticket, block.NewSet(), true)
+	f.Quarantine.FinishScan(ticket, block.NewSet(), true)
 	_, _ = f.Allocate(Request{ID: "web"}) // A refusal is correct.
 	finishSearch(true)
 	var err error
-	if len(f.FinishScan(f.BeginScan(), block.NewSet(hidden), true)) == 0 {
+	if len(f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(hidden), true)) == 0 {
 		err = errors.New("offset 10 was allocated before the search found it on an interface")
 	}
 	knownbug.ExpectFailure(t, "N186", err, "was allocated before the search found it")

@@ -31,7 +31,7 @@ func TestRequestsRunDuringBeginScanAndItsTicketDescribesOneInstant(t *testing.T)
 				f.applyAssign("imported", oldestOffset)
 			}
 		}()
-		ticket := f.BeginScan()
+		ticket := f.Quarantine.BeginScan()
 		<-finished
 		require.True(t, ticket.Gated.Contains(heldOffset))
 		require.Equal(t, !claimsOldest, ticket.Gated.Contains(oldestOffset))

@@ -160,11 +160,11 @@ func (r *modelRun) checkDisown(span block.Span, isForced bool) {
 // advanceScan begins a scan, or finishes the running one.
 func (r *modelRun) advanceScan(configured *block.Set, isComplete bool) {
 	if r.ticket == nil {
-		r.ticket = new(r.BeginScan())
+		r.ticket = new(r.Quarantine.BeginScan())
 		r.scanCount++
 		return
 	}
-	r.FinishScan(*r.ticket, configured, isComplete)
+	r.Quarantine.FinishScan(*r.ticket, configured, isComplete)
 	r.ticket = nil
 	// The addresses of ended reservations pass together, so the newest of them delays all.
 	isLatestUnreservedOld := r.unreservedScanCount < r.scanCount
@@ -226,7 +226,7 @@ func (r *modelRun) checkRestart() {
 	r.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
 	for _, entries := range [][]logEntry{r.entries, snapshot.entries} {
 		restored := newFixture(r.T)
-		restored.EnableGate(func(bool) {})
+		restored.Quarantine.EnableGate(func(bool) {})
 		restored.SetPlan(r.Plan())
 		for _, entry := range entries {
 			require.NoError(r, restored.Restore(entry.kind, entry.payload))
@@ -301,7 +301,7 @@ func TestAllocatorAgreesWithAPerAddressModel(t *testing.T) {
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := &modelRun{T: t, fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0))}
-			r.EnableGate(func(bool) {})
+			r.Quarantine.EnableGate(func(bool) {})
 			r.applyPlan(r.Plan())
 			r.advanceScan(nil, true)
 			r.advanceScan(block.NewSet(), true)

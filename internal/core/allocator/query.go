@@ -96,6 +96,16 @@ func (a *Allocator) ListUnowned() []Allocation {
 	return allocations
 }
 
+// CollectUnowned returns the addresses that the host may use without owning them: those of
+// ListUnowned, and quarantined ones. reported holds those that it has reported before.
+func (a *Allocator) CollectUnowned(reported *block.Set) *block.Set {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	unowned := a.quarantined.CollectUnowned(reported)
+	unowned.Or(&a.holds.GetHeld(hold.Allocated).CopyDifference(a.holds.GetOwned()).Bitmap)
+	return unowned
+}
+
 func (a *Allocator) copyAllocations() []Allocation {
 	allocations := make([]Allocation, 0, len(a.byOffset))
 	for _, allocation := range a.byOffset {

@@ -14,8 +14,8 @@ var releasedSpan = block.NewSpan(10, 11)
 // releaseStartingContainer gates releasedSpan, with a namespace and a configuration timeout that has passed.
 func releaseStartingContainer(t *testing.T) *fixture {
 	f := newFixture(t, releasedSpan)
-	f.EnableGate(func(bool) {})
-	f.SetPassSync(func(uint64) { t.Error("the pass of a release with a namespace has started a sync") })
+	f.Quarantine.EnableGate(func(bool) {})
+	f.Quarantine.SetPassSync(func(uint64) { t.Error("the pass of a release with a namespace has started a sync") })
 	f.SetBoot(1)
 	f.ResumeChangeCount()
 	f.allocateWithAttributes(t, "web", webAttributes)
@@ -27,24 +27,24 @@ func releaseStartingContainer(t *testing.T) *fixture {
 
 func TestRestartDoesNotReviveAReleaseThatHasPassedTheGate(t *testing.T) {
 	f := releaseStartingContainer(t)
-	f.FinishScan(f.BeginScan(), block.NewSet(), true)
+	f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(), true)
 	restarted := f.restoreInBoot(t, 1)[0]
 	// This snapshot precedes the first scan.
 	for _, restored := range []*fixture{restarted, restarted.restoreInBoot(t, 1)[1]} {
-		ticket := restored.BeginScan()
+		ticket := restored.Quarantine.BeginScan()
 		require.True(t, ticket.Gated.Contains(releasedSpan.First))
 		require.Empty(t, ticket.Attachable)
 		entryCount := len(restored.entries)
-		require.Empty(t, restored.FinishScan(ticket, block.NewSet(), true))
+		require.Empty(t, restored.Quarantine.FinishScan(ticket, block.NewSet(), true))
 		require.Len(t, restored.entries, entryCount, "a restart logs no pass twice")
 	}
 }
 
 func TestRestartChecksTheNamespaceOfARevokedAddressThatWasStillGated(t *testing.T) {
 	f := releaseStartingContainer(t)
-	f.FinishScan(f.BeginScan(), block.NewSet(releasedSpan), true)
+	f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(releasedSpan), true)
 	f.Revoke(releasedSpan)
 	for _, restored := range f.restoreInBoot(t, 1) {
-		require.Len(t, restored.BeginScan().Attachable, 1)
+		require.Len(t, restored.Quarantine.BeginScan().Attachable, 1)
 	}
 }

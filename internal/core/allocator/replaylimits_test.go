@@ -30,7 +30,7 @@ func TestNamespacePathThatIsNotUTF8SurvivesARestart(t *testing.T) {
 
 func TestReplayIgnoresAGatedOffsetOfADroppedBlock(t *testing.T) {
 	f := newFixture(t, block.NewSpan(0, 8))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	f.quarantined.AddRelease(quarantine.Release{ID: "released", Offset: f.Plan().Size() + 1, Attributes: webAttributes})
 	for _, restored := range f.restoreInBoot(t, 1) {
 		require.Zero(t, restored.Counts().Gated)

@@ -14,27 +14,27 @@ import (
 
 func TestNothingIsAssignedOrGivenAwayUntilAScanIsComplete(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	for range 2 {
-		ticket := f.BeginScan()
+		ticket := f.Quarantine.BeginScan()
 		require.True(t, ticket.IsExhaustive)
-		f.FinishScan(ticket, block.NewSet(), false)
+		f.Quarantine.FinishScan(ticket, block.NewSet(), false)
 		_, err := f.Allocate(Request{ID: "web"})
 		require.ErrorIs(t, err, ErrGated)
 		require.False(t, f.Relinquish(block.NewSpan(10, 20)))
 	}
-	f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(10, 11)), true)
+	f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(block.NewSpan(10, 11)), true)
 	require.Equal(t, 11, f.allocateOffset(t, "web"))
 }
 
 func TestOnlyAReleaseWithoutANamespaceNeedsAnExhaustiveScan(t *testing.T) {
 	for attributes, expected := range map[Attributes]bool{{}: true, webAttributes: false, {Kind: container.KindDocker}: false} {
 		f := newFixture(t, block.NewSpan(10, 20))
-		f.EnableGate(func(bool) {})
-		f.FinishScan(f.BeginScan(), block.NewSet(), true)
+		f.Quarantine.EnableGate(func(bool) {})
+		f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(), true)
 		f.allocateWithAttributes(t, "web", attributes)
 		f.Release("web")
-		require.Equal(t, expected, f.BeginScan().IsExhaustive, "%+v", attributes)
+		require.Equal(t, expected, f.Quarantine.BeginScan().IsExhaustive, "%+v", attributes)
 	}
 }
 
@@ -50,11 +50,11 @@ func (f *fixture) reserveAndUnreserve(t *testing.T, prefix netip.Prefix) {
 
 func TestUnreservedAddressKeepsItsRelease(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 11))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	f.allocateWithAttributes(t, "web", webAttributes)
 	f.Release("web")
 	f.reserveAndUnreserve(t, netip.PrefixFrom(f.Plan().ToAddress(10), 32))
-	require.Equal(t, []quarantine.Entry{{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, f.BeginScan().Located)
+	require.Equal(t, []quarantine.Entry{{Offset: 10, ReleasedID: "web", Namespace: webAttributes.Namespace}}, f.Quarantine.BeginScan().Located)
 }
 
 // Work for each address would hold the mutex, and so every request, for most of a second.
@@ -64,14 +64,14 @@ func TestUnreservedAddressesPassTogetherAfterALaterScan(t *testing.T) {
 	require.NoError(t, err)
 	f := &fixture{}
 	f.Allocator = New(addresses, reuseDelay, f, f)
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	f.Adopt(block.NewSpan(count, 2*count))
-	earlier := f.BeginScan()
+	earlier := f.Quarantine.BeginScan()
 	f.reserveAndUnreserve(t, netip.MustParsePrefix("10.40.0.0/13"))
 	require.Zero(t, cap(f.quarantined.NewSnapshotBuffer()), "the count of records")
-	f.FinishScan(earlier, block.NewSet(), true)
+	f.Quarantine.FinishScan(earlier, block.NewSet(), true)
 	require.Equal(t, Counts{Owned: count, Gated: count}, f.Counts())
-	remaining := f.FinishScan(f.BeginScan(), block.NewSet(block.NewSpan(count, count+1)), true)
+	remaining := f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(block.NewSpan(count, count+1)), true)
 	require.Equal(t, []quarantine.Entry{{Offset: count, IsConfigured: true}}, remaining)
 	require.Equal(t, Counts{Owned: count, Free: count - 1, Ready: count - 1, Gated: 1}, f.Counts())
 	require.NoError(t, f.CheckInvariants())
@@ -79,7 +79,7 @@ func TestUnreservedAddressesPassTogetherAfterALaterScan(t *testing.T) {
 
 func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
-	f.EnableGate(func(bool) {})
+	f.Quarantine.EnableGate(func(bool) {})
 	f.SetBoot(1)
 	f.allocateOffset(t, "web")
 	f.MarkStarting("web", time.Second)
@@ -87,9 +87,9 @@ func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
 	for boot, expectedCount := range map[Boot]int{1: 1, 2: 0} {
 		for _, restored := range f.restoreInBoot(t, boot) {
 			restored.now += time.Second - 1
-			require.Len(t, restored.FinishScan(restored.BeginScan(), block.NewSet(), true), expectedCount)
+			require.Len(t, restored.Quarantine.FinishScan(restored.Quarantine.BeginScan(), block.NewSet(), true), expectedCount)
 			restored.now++
-			require.Empty(t, restored.FinishScan(restored.BeginScan(), block.NewSet(), true))
+			require.Empty(t, restored.Quarantine.FinishScan(restored.Quarantine.BeginScan(), block.NewSet(), true))
 		}
 	}
 }

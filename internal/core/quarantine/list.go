@@ -219,6 +219,24 @@ func (l *List) CountUnsearched() int {
 	return int(l.unsearched.AndCardinality(&l.holds.GetOwned().Bitmap))
 }
 
+// CollectUnowned returns the quarantined addresses that the host does not own, and may have on an interface. A replayed
+// release may have passed and gone to a peer long ago, so it counts only if it is in reported or a scan has found it.
+func (l *List) CollectUnowned(reported *block.Set) *block.Set {
+	used, owned := block.NewSet(), l.holds.GetOwned()
+	for _, offset := range l.holds.GetHeld(hold.Quarantined).CopyDifference(owned).ToArray() {
+		quarantined, hasRecord := l.records[offset]
+		isRecent := quarantined.number > l.lastReplayedNumber
+		if hasRecord && (quarantined.IsConfigured || isRecent || reported.Contains(offset)) {
+			used.Add(offset)
+		}
+	}
+	// The log lacks the addresses that only a scan has found.
+	if l.awaitsFirstScan {
+		used.Or(&reported.Bitmap)
+	}
+	return used.CopyDifference(owned)
+}
+
 // RequestScanIfNeeded follows each change that lowers the number of free addresses.
 func (l *List) RequestScanIfNeeded() {
 	if l.unscannedCount > 0 {

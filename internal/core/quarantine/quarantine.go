@@ -76,26 +76,6 @@ func (q *Quarantine) CountUnconfigured() (count int) {
 	return count + int(q.list.unreserved.AndCardinality(&q.holds.GetOwned().Bitmap))
 }
 
-// CollectUnowned returns the allocated and the quarantined addresses that the host does not own. A replayed
-// release may have passed and gone to a peer long ago, so it counts only if it is in reported or a scan has found it.
-func (q *Quarantine) CollectUnowned(reported *block.Set) *block.Set {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	list, used := q.list, q.holds.GetHeld(hold.Allocated).Copy()
-	for _, offset := range q.holds.GetHeld(hold.Quarantined).CopyDifference(q.holds.GetOwned()).ToArray() {
-		quarantined, hasRecord := list.records[offset]
-		if quarantined.IsConfigured || quarantined.number > list.lastReplayedNumber || (hasRecord && reported.Contains(offset)) {
-			used.Add(offset)
-		}
-	}
-	// The log lacks the addresses that only a scan has found.
-	if list.awaitsFirstScan {
-		used.Or(&reported.Bitmap)
-	}
-	used.Subtract(q.holds.GetOwned())
-	return used
-}
-
 // HasStarted reports whether a scan has found the allocated offset since its latest request.
 func (q *Quarantine) HasStarted(offset block.Offset) bool {
 	q.mutex.Lock()

@@ -93,7 +93,7 @@ func (a *Auditor) listUnimported(configured []netip.Addr) (unimported []netip.Ad
 	}
 	for _, address := range configured {
 		if offset, isUsable := a.state.Plan().ToUsableOffset(address); isUsable && address.Is4() && len(unimported) < MaxSuspectCount {
-			_, isGated := a.local.LookupGated(offset)
+			_, isGated := a.local.Quarantine.LookupGated(offset)
 			if _, isHeld := a.local.LookupOffset(offset); !isHeld && !isGated {
 				unimported = append(unimported, address)
 			}
@@ -117,7 +117,7 @@ func (a *Auditor) listUnprotected(change block.Change, configured []netip.Addr) 
 		}
 		// During an import, the gate omits the usable addresses of the host's own interfaces.
 		_, wasUsable := plan.ToUsableOffset(address)
-		_, isGated := a.local.LookupGated(offset)
+		_, isGated := a.local.Quarantine.LookupGated(offset)
 		// No allocation covers the IPv6 address of a new prefix.
 		_, wasInside := plan.ToOffset(address)
 		if _, isHeld := a.local.LookupHolder(offset); !wasInside || (!isHeld && (isGated || !wasUsable)) {

@@ -57,12 +57,12 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 func (o *owner) answerAfterGate(from hostid.Node, request *claimRequest) {
 	var gated block.Set
 	for _, address := range request.Addresses {
-		if _, isGated := o.host.Allocator.LookupGated(address.Offset); isGated {
+		if _, isGated := o.host.Allocator.Quarantine.LookupGated(address.Offset); isGated {
 			gated.Add(address.Offset)
 		}
 	}
 	if !gated.IsEmpty() {
-		o.host.Allocator.AwaitGate(&gated, func() { o.answerClaims(from, request) })
+		o.host.Allocator.Quarantine.AwaitGate(&gated, func() { o.answerClaims(from, request) })
 	} else {
 		o.answerClaims(from, request)
 	}

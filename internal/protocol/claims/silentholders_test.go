@@ -63,7 +63,7 @@ func TestGatedAddressStaysListedUntilAScanHasPassedIt(t *testing.T) {
 	holder.Start()
 	cluster.RunFor(time.Minute)
 	holder.Kernel.Configured.Clear()
-	holder.Node.Allocator.AwaitScan(func() {})
+	holder.Node.Allocator.Quarantine.AwaitScan(func() {})
 	cluster.RunFor(20 * time.Second)
 	require.Empty(t, observer.Node.Replica.Epoch(holderID.Domain).ListUnowned())
 }

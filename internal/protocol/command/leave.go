@@ -14,7 +14,7 @@ func (r *Runner) LeaveCluster(done func(error)) {
 	}
 	timeout := env.NewTask(r.environment, func() { refuse("no result within " + audit.ScanTimeout.String()) })
 	timeout.Reschedule(audit.ScanTimeout)
-	r.node.Allocator.AwaitScan(func() {
+	r.node.Allocator.Quarantine.AwaitScan(func() {
 		if !timeout.IsScheduled() {
 			return
 		}

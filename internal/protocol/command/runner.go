@@ -105,7 +105,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 			state.Overlaps, state.LacksIPv6 = addition.FindOverlaps(network), network.LacksIPv6
 		}
 	}, func() {
-		r.node.Allocator.AwaitScan(func() {
+		r.node.Allocator.Quarantine.AwaitScan(func() {
 			state.Configured = append(state.Configured, r.node.Gate.LatestScan().Addresses...)
 			sandboxes, _ := r.node.Gate.ListUnknownSandboxes()
 			state.UnknownSandboxCount = len(sandboxes)

@@ -116,7 +116,7 @@ func (r *Resolver) locateContainer(allocation allocator.Allocation, done func(Co
 	if r.interfaces == nil {
 		return
 	}
-	r.host.Allocator.AwaitFastScan(func() {
+	r.host.Allocator.Quarantine.AwaitFastScan(func() {
 		scan := r.gate.LatestScan()
 		namespaces := slices.Clone(scan.Configured[allocation.Offset])
 		if allocation.Namespace.IsKnown() {

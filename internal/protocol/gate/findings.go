@@ -32,13 +32,13 @@ func (f Finding) IsDuplicate() bool { return len(f.Namespaces) > 1 }
 // ListFindings compares the latest scan with the allocations. The result is sorted by offset.
 func (g *Gate) ListFindings() (findings []Finding) {
 	for _, offset := range g.latest.Attached {
-		if entry, isGated := g.local.LookupGated(offset); isGated && g.latest.Configured[offset] == nil && g.scannedAt-entry.Since >= teardownTime {
+		if entry, isGated := g.local.Quarantine.LookupGated(offset); isGated && g.latest.Configured[offset] == nil && g.scannedAt-entry.Since >= teardownTime {
 			findings = append(findings, Finding{Offset: offset, Namespaces: []allocator.Namespace{entry.Namespace}, IsHidden: true, IsUnallocated: true, ReleasedID: entry.ReleasedID})
 		}
 	}
 	for offset, namespaces := range g.latest.Configured {
 		finding := Finding{Offset: offset, Namespaces: namespaces}
-		if entry, isGated := g.local.LookupGated(offset); isGated && entry.IsConfigured && !g.isShared(offset) {
+		if entry, isGated := g.local.Quarantine.LookupGated(offset); isGated && entry.IsConfigured && !g.isShared(offset) {
 			finding.IsUnallocated = entry.ReleasedID == "" || g.scannedAt-entry.Since >= teardownTime
 			finding.ReleasedID = entry.ReleasedID
 			if !g.isOwned(offset) {
@@ -65,7 +65,7 @@ func (g *Gate) selectConfigured(scan Scan) *block.Set {
 		}
 	}
 	for offset := range scan.Private {
-		if entry, isGated := g.local.LookupGated(offset); isGated && !entry.Namespace.IsKnown() && g.isOwned(offset) && !g.host.IsImporting() {
+		if entry, isGated := g.local.Quarantine.LookupGated(offset); isGated && !entry.Namespace.IsKnown() && g.isOwned(offset) && !g.host.IsImporting() {
 			configured.Add(offset)
 		}
 	}

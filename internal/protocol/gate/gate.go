@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/quarantine"
 )
 
 const (
@@ -63,7 +64,7 @@ type Scan struct {
 const DisabledRestriction = "--scan is off"
 
 // Scanner starts a scan, and calls done on the event loop.
-type Scanner func(ticket allocator.ScanTicket, done func(Scan))
+type Scanner func(ticket quarantine.Ticket, done func(Scan))
 
 // Host is the rest of the node.
 type Host struct {
@@ -92,7 +93,7 @@ type Gate struct {
 	// beganAt is the start of the newest scan, and scannedAt that of latest, which took latestDuration.
 	beganAt, scannedAt time.Duration
 	latestDuration     time.Duration
-	gated              []allocator.GatedAddress
+	gated              []quarantine.Entry
 	// claimErrors holds the latest failure to claim each configured address of another host.
 	claimErrors  map[block.Offset]error
 	isClaiming   map[block.Offset]bool
@@ -105,14 +106,14 @@ type Gate struct {
 // New makes local gate its released addresses. A nil scanner finds no namespace.
 func New(environment *env.Environment, local *allocator.Allocator, scanner Scanner, host Host) *Gate {
 	if scanner == nil {
-		scanner = func(_ allocator.ScanTicket, done func(Scan)) { done(Scan{Restriction: DisabledRestriction}) }
+		scanner = func(_ quarantine.Ticket, done func(Scan)) { done(Scan{Restriction: DisabledRestriction}) }
 	}
 	g := &Gate{
 		environment: environment, local: local, scanner: scanner, host: host, isScanning: true,
 		claimErrors: map[block.Offset]error{}, isClaiming: map[block.Offset]bool{},
 	}
 	g.task = env.NewTask(environment, g.beginScan)
-	local.EnableGate(g.requestScan)
+	local.Quarantine.EnableGate(g.requestScan)
 	return g
 }
 
@@ -129,7 +130,7 @@ func (g *Gate) LatestScan() Scan { return g.latest }
 // The host must also own the address of each of its allocations.
 func (g *Gate) MayHaveUnprotectedAddress() bool {
 	for offset := range g.latest.Configured {
-		_, isGated := g.local.LookupGated(offset)
+		_, isGated := g.local.Quarantine.LookupGated(offset)
 		if _, isHeld := g.local.LookupHolder(offset); isGated && !isHeld && !g.isOwned(offset) && !g.isShared(offset) {
 			return true
 		}
@@ -143,7 +144,7 @@ func (g *Gate) GetScanError() error { return cmp.Or(g.checkRunningTime(batchDela
 // ExplainDelay returns an error if a slow or failed scan may have kept a request from a gated address.
 func (g *Gate) ExplainDelay() error {
 	err := cmp.Or(g.checkRunningTime(slowScanTime), g.latest.Err)
-	if err == nil && g.latestDuration >= slowScanTime && g.local.CountUnconfigured() > 0 {
+	if err == nil && g.latestDuration >= slowScanTime && g.local.Quarantine.CountUnconfigured() > 0 {
 		return fmt.Errorf("the previous one took %s", g.latestDuration.Round(time.Millisecond))
 	}
 	return err
@@ -156,14 +157,14 @@ func (g *Gate) checkRunningTime(limit time.Duration) error {
 	return nil
 }
 
-// AwaitTeardown is allocator.AwaitGate for one address. If an ID has released it, the scan is
+// AwaitTeardown is Quarantine.AwaitGate for one address. If an ID has released it, the scan is
 // repeated until isUsable, for a short time: the kernel ends a namespace some time after its deletion.
 func (g *Gate) AwaitTeardown(offset block.Offset, isUsable func() bool, done func()) {
 	deadline := g.environment.Now() + teardownTime/4
 	var awaitGate func()
 	awaitGate = func() {
-		g.local.AwaitGate(block.NewSet(block.NewSpan(offset, offset+1)), func() {
-			if entry, _ := g.local.LookupGated(offset); entry.ReleasedID == "" || isUsable() || g.environment.Now() >= deadline {
+		g.local.Quarantine.AwaitGate(block.NewSet(block.NewSpan(offset, offset+1)), func() {
+			if entry, _ := g.local.Quarantine.LookupGated(offset); entry.ReleasedID == "" || isUsable() || g.environment.Now() >= deadline {
 				done()
 			} else {
 				g.environment.AfterFunc(teardownPollInterval, awaitGate)
@@ -193,13 +194,13 @@ func (g *Gate) requestScan(isUrgent bool) {
 
 func (g *Gate) beginScan() {
 	g.isScanning, g.nextDelay = true, idleInterval
-	ticket, beganAt, planSize := g.local.BeginScan(), g.environment.Now(), g.local.Plan().Size()
+	ticket, beganAt, planSize := g.local.Quarantine.BeginScan(), g.environment.Now(), g.local.Plan().Size()
 	g.beganAt = beganAt
 	g.scanner(ticket, func(scan Scan) {
 		g.recordScan(scan)
 		g.scannedAt, g.scannedSize = beganAt, planSize
 		ticket.IsSearchPending, ticket.Attached = scan.IsSearchPending, scan.Attached
-		g.gated = g.local.FinishScan(ticket, g.selectConfigured(scan), scan.Err == nil)
+		g.gated = g.local.Quarantine.FinishScan(ticket, g.selectConfigured(scan), scan.Err == nil)
 		now := g.environment.Now()
 		g.isScanning, g.latestDuration = false, now-beganAt
 		g.restUntil = now + min(g.latestDuration, slowScanTime)

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/testing/simulator/clock"
 )
 
@@ -59,7 +60,7 @@ func newStartingFixture(t *testing.T, timeout time.Duration) *fixture {
 	return f
 }
 
-func (f *fixture) startScan(_ allocator.ScanTicket, done func(Scan)) { f.finishScan = done }
+func (f *fixture) startScan(_ quarantine.Ticket, done func(Scan)) { f.finishScan = done }
 
 func (f *fixture) refuseClaim(offset block.Offset, done func(error)) {
 	f.claimed = append(f.claimed, offset)
@@ -83,7 +84,7 @@ func (f *fixture) finishNextScan(t *testing.T, result Scan) {
 }
 
 func (f *fixture) isGated() bool {
-	_, isGated := f.local.LookupGated(ownedOffset)
+	_, isGated := f.local.Quarantine.LookupGated(ownedOffset)
 	return isGated
 }
 
@@ -256,7 +257,7 @@ func TestAwaitTeardownEndsWhenTheAddressIsUsableOrAtItsDeadline(t *testing.T) {
 
 func TestWaiterOfAGatedAddressAwaitsAScanThatBeginsAfterIt(t *testing.T) {
 	f, isNotified := newFixture(t), false
-	f.local.AwaitGate(block.NewSet(block.NewSpan(ownedOffset, ownedOffset+1)), func() { isNotified = true })
+	f.local.Quarantine.AwaitGate(block.NewSet(block.NewSpan(ownedOffset, ownedOffset+1)), func() { isNotified = true })
 	scan := Scan{Configured: locateAddress(ownedOffset, containerNamespace)}
 	f.finishScan(scan)
 	f.runFor(0)

@@ -28,6 +28,6 @@ func TestCrashKeepsTheRecordThatAReleaseHasPassedTheGate(t *testing.T) {
 		}
 		host.CrashKeeping(0)
 		host.Start()
-		require.False(t, host.Node.Allocator.BeginScan().Unseen.Contains(allocation.Result), "a paused guest would keep the free address gated")
+		require.False(t, host.Node.Allocator.Quarantine.BeginScan().Unseen.Contains(allocation.Result), "a paused guest would keep the free address gated")
 	}
 }

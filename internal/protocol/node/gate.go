@@ -13,7 +13,7 @@ const configuredClaimID = "configured"
 
 func (n *Node) startGate() {
 	n.Allocator.SetBoot(n.config.Boot)
-	n.Allocator.SetPassSync(func(sequence uint64) {
+	n.Allocator.Quarantine.SetPassSync(func(sequence uint64) {
 		n.config.SyncLog(sequence, func(error) {}) // The store reports its failure itself.
 	})
 	n.Gate.Start()
@@ -32,10 +32,10 @@ func (n *Node) drainSpace(done func(error)) {
 		n.Refill.Drain(done)
 		return
 	}
-	n.Allocator.PassShared(owned, func() {
+	n.Allocator.Quarantine.PassShared(owned, func() {
 		n.Refill.Drain(func(err error) {
 			done(err)
-			n.Allocator.AwaitFastScan(func() {}) // After a failure, this gates them again.
+			n.Allocator.Quarantine.AwaitFastScan(func() {}) // After a failure, this gates them again.
 		})
 	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
 )
@@ -24,7 +25,7 @@ func (n *Node) migrateState() error {
 func (n *Node) releaseVersion1Holds() {
 	allocations, _ := n.Allocator.ListAllocations()
 	for _, allocation := range allocations {
-		if allocation.Kind == allocator.KindVersion1Hold {
+		if allocation.Kind == container.KindVersion1Hold {
 			n.Allocator.Release(allocation.ID)
 		}
 	}

@@ -68,6 +68,6 @@ func TestMigrationReleasesTheHoldsOfTheFirstRelease(t *testing.T) {
 	cluster.MigrateFrom(replica.Version1)
 	_, isAllocated := host.Node.Allocator.LookupOffset(hold.Offset)
 	require.False(t, isAllocated)
-	_, isGated := host.Node.Allocator.LookupGated(hold.Offset)
+	_, isGated := host.Node.Allocator.Quarantine.LookupGated(hold.Offset)
 	require.True(t, isGated)
 }

@@ -42,7 +42,7 @@ func (d *donor) answerRequest(from hostid.Node, request spaceRequest, send func(
 	if request.Count == 0 {
 		reply(result{})
 	} else if space := d.copySpace(request.Filter); hasSubnet && !space.Gated.IsEmpty() && space.Ready.Count()+space.Delayed.Count() < int(request.UrgentCount) {
-		d.host.Allocator.AwaitGate(space.Gated, func() { d.fillRequest(request, reply) })
+		d.host.Allocator.Quarantine.AwaitGate(space.Gated, func() { d.fillRequest(request, reply) })
 	} else {
 		d.fillRequest(request, reply)
 	}

@@ -97,7 +97,7 @@ func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {
 		host.Kernel.IsSearchPending = true
 		host.Start()
 		cluster.RunFor(time.Minute)
-		_, isGated := host.Node.Allocator.LookupGated(offset)
+		_, isGated := host.Node.Allocator.Quarantine.LookupGated(offset)
 		require.True(t, isGated)
 	}
 }

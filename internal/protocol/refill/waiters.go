@@ -78,7 +78,7 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 // So does a claim on a host with a link, because its first answer is the grant itself, and
 // a request on a delayed host that has a peer or a scan to wait for.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
-	isDelayed := t.delayedAt > queued.EnqueuedAt && (t.host.CountMembers() != 1 || t.host.Allocator.CountUnconfigured() > 0)
+	isDelayed := t.delayedAt > queued.EnqueuedAt && (t.host.CountMembers() != 1 || t.host.Allocator.Quarantine.CountUnconfigured() > 0)
 	if t.contactAt > queued.EnqueuedAt || isDelayed || (queued.IsClaim && len(t.host.Network.Neighbors()) > 0) {
 		return queued.Deadline - DeadlineMargin
 	}
@@ -154,7 +154,7 @@ func (q *waiterQueue) addWaiter(request Request) {
 func (q *waiterQueue) serveOldest() {
 	for len(q.waiters) > 0 {
 		oldest := q.waiters[0]
-		oldest.AcceptsPinned = q.timeouts.isIsolated() && q.host.Allocator.CountUnconfigured() == 0
+		oldest.AcceptsPinned = q.timeouts.isIsolated() && q.host.Allocator.Quarantine.CountUnconfigured() == 0
 		allocation, err := oldest.TryAllocation(q.host.Allocator)
 		if errors.Is(err, allocator.ErrNoSpace) {
 			return

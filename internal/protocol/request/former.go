@@ -21,7 +21,7 @@ func (c *allocationCall) retryAfterFormerScan(err error) bool {
 	c.hasAwaitedFormer, c.hasWaited = true, true
 	offsets := block.NewSet(block.NewSpan(former.Offset, former.Offset+1))
 	deadline := min(c.path.driver.Now()+formerScanTimeout, c.arrival+waitTimeout)
-	subscribe := func(finish func()) { c.path.node.Allocator.AwaitGate(offsets, finish) }
+	subscribe := func(finish func()) { c.path.node.Allocator.Quarantine.AwaitGate(offsets, finish) }
 	// After any failure, the request finds its own.
 	c.path.driver.Await(deadline, subscribe, func(error) { c.assignAddress(nil) })
 	return true

@@ -33,7 +33,7 @@ func (c *allocationCall) retryAfterReplacement(err error) bool {
 	}
 	c.Replacer, c.hasWaited = nil, true
 	getRemainingTime := func() time.Duration { return c.arrival + replacementTimeout - p.driver.Now() }
-	p.awaitScan(c.arrival, p.node.Allocator.AwaitScan, func(scan gate.Scan, err error) {
+	p.awaitScan(c.arrival, p.node.Allocator.Quarantine.AwaitScan, func(scan gate.Scan, err error) {
 		isGone := err == nil && replacer.IsGone(holder, scan, getRemainingTime())
 		if isGone && getRemainingTime() <= 0 {
 			err = ErrScanTimeout

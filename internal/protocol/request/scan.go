@@ -59,7 +59,7 @@ func (p *Path) explainShortage(refusal error) error {
 
 // Scan returns the result of a namespace scan that begins after the call.
 func (s *Service) Scan() (scan gate.Scan, err error) {
-	s.path.awaitScan(s.Now(), s.path.node.Allocator.AwaitFastScan, func(value gate.Scan, failure error) { scan, err = value, failure })
+	s.path.awaitScan(s.Now(), s.path.node.Allocator.Quarantine.AwaitFastScan, func(value gate.Scan, failure error) { scan, err = value, failure })
 	return scan, err
 }
 
@@ -81,12 +81,12 @@ func (c *allocationCall) checkNamespace(err error) {
 		return
 	}
 	c.hasWaited = true
-	c.path.awaitScan(c.arrival, c.path.node.Allocator.AwaitFastScan, func(scan gate.Scan, err error) {
+	c.path.awaitScan(c.arrival, c.path.node.Allocator.Quarantine.AwaitFastScan, func(scan gate.Scan, err error) {
 		if scan.Err != nil {
 			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
 		}
 		possibleHolders := scan.Namespaces
-		if c.path.node.Allocator.HasStarted(existing.Offset) {
+		if c.path.node.Allocator.Quarantine.HasStarted(existing.Offset) {
 			possibleHolders = scan.Sandboxes
 		}
 		if existing.Boot == c.path.node.Allocator.GetBoot() && !existing.Namespace.Matches(scan.Host) && slices.ContainsFunc(possibleHolders, existing.Namespace.Matches) {
@@ -112,7 +112,7 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 		if c.IsClaim {
 			hostGate.AwaitTeardown(c.Offset, func() bool { return c.isReattachment(hostGate.LatestScan()) }, callback)
 		} else {
-			local.AwaitGate(cmp.Or(c.Allowed, block.NewSet()), callback)
+			local.Quarantine.AwaitGate(cmp.Or(c.Allowed, block.NewSet()), callback)
 		}
 	}, func(scan gate.Scan, err error) {
 		c.isReattaching = err == nil && c.isReattachment(scan)
@@ -124,7 +124,7 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 // isReattachment reports whether only the claimant's own namespace keeps the address gated.
 // A plugin may create the interface first, which then looks as if it hid the address.
 func (c *allocationCall) isReattachment(scan gate.Scan) bool {
-	entry, _ := c.path.node.Allocator.LookupGated(c.Offset)
+	entry, _ := c.path.node.Allocator.Quarantine.LookupGated(c.Offset)
 	isOnlyHidden := scan.Err == nil && scan.Configured[c.Offset] == nil && slices.Contains(scan.Attached, c.Offset)
 	return c.IsClaim && isOnlyHidden && entry.Namespace.Matches(c.Namespace)
 }

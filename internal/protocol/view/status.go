@@ -20,7 +20,7 @@ func BuildStatus(host *node.Node) api.Status {
 		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
-		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.CountUnconfigured(), AllocationCount: counts.Held,
+		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.Quarantine.CountUnconfigured(), AllocationCount: counts.Held,
 		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
 	}
 	if id := host.Membership.GetNewestOwnerID(); !id.IsZero() {

@@ -108,7 +108,7 @@ func (q *Queue) queueFlows(ticket quarantine.Ticket, scan gate.Scan) {
 // listUnlocatedAddresses returns the gated addresses without a recorded namespace, which include those of a restored snapshot.
 func (q *Queue) listUnlocatedAddresses(ticket quarantine.Ticket) (gated []quarantine.Entry) {
 	for _, offset := range ticket.Unlocated {
-		if entry, isGated := q.local.LookupGated(offset); isGated {
+		if entry, isGated := q.local.Quarantine.LookupGated(offset); isGated {
 			gated = append(gated, entry)
 		}
 	}

@@ -33,7 +33,7 @@ func (q *Queue) runRepairs(ctx context.Context) {
 		}
 		if len(q.ListNotices()) > 0 {
 			// Each scan repeats a removal that has failed.
-			q.local.AwaitFastScan(func() {})
+			q.local.Quarantine.AwaitFastScan(func() {})
 		}
 		interval := idleRepairInterval
 		if len(hostport.ListOwners(q.config.RuntimeDirectory)) > 0 {

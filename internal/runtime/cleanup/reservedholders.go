@@ -56,7 +56,7 @@ func (h *reservedHolders) updateOffsets(held *block.Set, passed []block.Offset, 
 
 func isAllocatedOrGated(offset block.Offset, local *allocator.Allocator) bool {
 	_, isAllocated := local.LookupOffset(offset)
-	_, isGated := local.LookupGated(offset)
+	_, isGated := local.Quarantine.LookupGated(offset)
 	return isAllocated || isGated
 }
 
@@ -66,7 +66,7 @@ func (q *Queue) RecordReservations() {
 	space := q.local.CopySpace()
 	reserved, _ := q.local.Plan().ListUnavailable()
 	for _, offset := range space.Gated.CopyIntersection(reserved).ToArray() {
-		if entry, _ := q.local.LookupGated(offset); q.restoredAt == 0 || entry.Since <= q.restoredAt {
+		if entry, _ := q.local.Quarantine.LookupGated(offset); q.restoredAt == 0 || entry.Since <= q.restoredAt {
 			space.Held.Remove(offset)
 		}
 	}

@@ -14,9 +14,9 @@ import (
 func TestFlowsOfAnUnknownHolderAreStaleOnlyWhileNoInterfaceHasTheAddress(t *testing.T) {
 	const offset block.Offset = 3
 	queue, local := newFlowFixture(t, 10)
-	local.EnableGate(func(bool) {})
-	local.FinishScan(local.BeginScan(), block.NewSet(block.NewSpan(offset, offset+1)), true)
-	ticket, flows := local.BeginScan(), &queue.flows
+	local.Quarantine.EnableGate(func(bool) {})
+	local.Quarantine.FinishScan(local.Quarantine.BeginScan(), block.NewSet(block.NewSpan(offset, offset+1)), true)
+	ticket, flows := local.Quarantine.BeginScan(), &queue.flows
 
 	queue.queueFlows(ticket, gate.Scan{IsSearchPending: true})
 	require.Contains(t, flows.byOffset, offset)

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/runtime/gc"
 )
 
@@ -65,7 +66,7 @@ func (h *LocalHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 		}
 	}
 	// A local Docker allocation that collection has not named can be the auxiliary address of an earlier network.
-	isUnnamedLocal := (current.Name == "" || current.Name == gc.OtherEngineName) && allocator.IsDockerID(current.AllocationID) && current.Owner.Name == h.Name
+	isUnnamedLocal := (current.Name == "" || current.Name == gc.OtherEngineName) && container.IsDockerID(current.AllocationID) && current.Owner.Name == h.Name
 	if isHeldByContainer(current.AllocationID, current.Name) && !isUnnamedLocal {
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	}
@@ -96,5 +97,5 @@ func (h *LocalHost) ReserveUnlessHeld(prefix netip.Prefix, address netip.Addr) e
 // isHeldByContainer is false for no holder, and for an --aux-address that was allocated to one
 // network, as at cluster version 1. Collection names that a second after its allocation.
 func isHeldByContainer(allocationID, name string) bool {
-	return allocationID != "" && (name != gc.AuxiliaryName || !allocator.IsDockerID(allocationID))
+	return allocationID != "" && (name != gc.AuxiliaryName || !container.IsDockerID(allocationID))
 }

@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/request"
 )
 
@@ -90,7 +91,7 @@ func NewDriver(host Host) *Driver {
 	_ = host.Commit(func(local *allocator.Allocator) (uint64, error) {
 		allocations, _ := local.ListAllocations()
 		for _, allocation := range allocations {
-			if allocation.Kind == allocator.KindDocker {
+			if allocation.Kind == container.KindDocker {
 				driver.releases.expectRelease(allocation.Offset, allocation.ID)
 			}
 		}
@@ -173,7 +174,7 @@ func (d *Driver) requestAddress(call methodCall) (response, error) {
 func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call methodCall) (pool, netip.Addr, error) {
 	pools := []pool{selected}
 	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: call.caller}
-	allocation.Kind = allocator.KindDocker
+	allocation.Kind = container.KindDocker
 	if name := call.Options[endpointNameOption]; name != "" && api.ValidateText("name", name, api.MaxAttributeBytes) == nil {
 		allocation.Name, allocation.Network = name, call.PoolID
 	}

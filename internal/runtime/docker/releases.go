@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/request"
 )
 
@@ -165,7 +166,7 @@ func (d *Driver) releaseAddress(call methodCall) (response, error) {
 		return response{}, nil
 	}
 	isAmbiguous := d.releases.consumeRelease(offset, holder.ID)
-	if holder.Kind != allocator.KindDocker {
+	if holder.Kind != container.KindDocker {
 		return response{}, nil
 	}
 	// Docker takes an address off its interface before it releases it.

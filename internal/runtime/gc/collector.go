@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/request"
 )
 
@@ -166,7 +167,7 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 		if !allocation.Namespace.IsKnown() {
 			unlocated = append(unlocated, allocation)
 		}
-		isUnnamed := allocation.Name == "" && allocation.Kind == allocator.KindDocker
+		isUnnamed := allocation.Name == "" && allocation.Kind == container.KindDocker
 		hasUnknownRuntime := c.config.Named == nil && c.observations.socketByID[allocation.ID] == ""
 		if isUnnamed || hasUnknownRuntime {
 			unobserved = append(unobserved, c.store.describeAllocation(allocation, now))
@@ -208,7 +209,7 @@ func (c *Collector) askRuntimes(ctx context.Context, candidates []Candidate) (ve
 				}
 			case isOwner(candidate):
 				verdicts[candidate.ID] = omittedByOwner
-			case candidate.Kind == allocator.KindDocker && !candidate.hasOtherEngine:
+			case candidate.Kind == container.KindDocker && !candidate.hasOtherEngine:
 				verdicts[candidate.ID] = omittedByDocker
 			}
 		}

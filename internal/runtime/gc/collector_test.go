@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/runtime/runtimetest"
 )
@@ -169,7 +170,7 @@ func TestRuntimeFreesNothingThatTheKernelShows(t *testing.T) {
 
 func TestCollectionWithoutARuntime(t *testing.T) {
 	reusedInode := allocator.Namespace{Path: "/run/netns/other", Inode: sandbox.Inode, Cookie: sandbox.Cookie + 1}
-	located, imported := allocator.Attributes{Namespace: sandbox}, allocator.Attributes{Kind: allocator.KindImported}
+	located, imported := allocator.Attributes{Namespace: sandbox}, allocator.Attributes{Kind: container.KindImported}
 	for name, test := range map[string]struct {
 		id                               string
 		attributes                       allocator.Attributes
@@ -261,22 +262,22 @@ func TestUnobservedDockerAllocationNeedsDockerAndAnHour(t *testing.T) {
 func TestStaticAddressIsTakenOnlyFromAContainerThatIsGone(t *testing.T) {
 	f := newCollectorFixture(t, formatID("a"), "docker/router", "vm")
 	f.setAttributes(formatID("a"), allocator.Attributes{Namespace: sandbox})
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI), "the holder may be starting")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindCNI), "the holder may be starting")
 	f.host.AdvanceClock(minReplacedAge)
 	for _, f.host.NextScan = range []gate.Scan{{Namespaces: []allocator.Namespace{sandbox}}, {Err: os.ErrClosed}, {Restriction: "no capability"}} {
-		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
+		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindCNI))
 	}
 	f.host.NextScan = gate.Scan{}
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindCNI))
 
 	f.serveDocker(`{"Containers":{}}`)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI), "Docker lists no endpoint that is starting")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, container.KindCNI), "Docker lists no endpoint that is starting")
 	f.rebootHost()
 	f.serveDocker(`{"IPAM":{"Config":[{"AuxiliaryAddresses":{"router":"10.32.0.3"}}]},"Containers":{}}`)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, container.KindCNI))
 	f.serveDocker(`{"Containers":{}}`)
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindCNI))
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+2, allocator.KindCNI))
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset+1, container.KindCNI))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+2, container.KindCNI))
 }
 
 func TestCorruptedObservationsAreIgnored(t *testing.T) {
@@ -291,13 +292,13 @@ func TestDockerClaimReplacesAnUnlistedHolderOfItsOnlyNetwork(t *testing.T) {
 	const network = `{"IPAM":{"Config":[{"Subnet":"10.32.0.0/24"}]},"Containers":{}}`
 	f := newCollectorFixture(t, "docker/a")
 	f.serveDocker(strings.Replace(network, "{}", `{"ep-1":{"IPv4Address":"10.32.0.2/24"}}`, 1))
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder's endpoint exists")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker), "the holder's endpoint exists")
 	f.replaceSocket("docker.sock", `[{"Id":"first"},{"Id":"second"}]`, network, network)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder may be starting on the other network")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker), "the holder may be starting on the other network")
 	f.serveDocker(network)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI), "the claimant does not hold the network's lock")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindCNI), "the claimant does not hold the network's lock")
 	f.serveDocker(network)
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker))
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker))
 }
 
 func TestImmediateCollectionNeedsTheSameEvidence(t *testing.T) {

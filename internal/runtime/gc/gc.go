@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"time"
 
-	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 )
 
 // DefaultMinAge exceeds the 4 minutes that the kubelet allows for starting a
@@ -22,7 +22,7 @@ const DefaultInterval = time.Minute
 // Candidate is an allocation as it was before the live set was read.
 type Candidate struct {
 	ID          string         `json:"id"`
-	Kind        allocator.Kind `json:"kind"`
+	Kind        container.Kind `json:"kind"`
 	Address     netip.Addr     `json:"address"`
 	IPv6Address netip.Addr     `json:"ipv6_address,omitzero"`
 	Revision    uint64         `json:"revision"`

@@ -13,7 +13,7 @@ import (
 	"unicode/utf8"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/runtime/cni"
 )
 
@@ -40,7 +40,7 @@ func (s ListSource) Covers(candidate Candidate) bool {
 		attachment, isAttachment := cni.ParseAllocationID(candidate.ID)
 		return isAttachment && slices.ContainsFunc(s.Networks, func(network string) bool { return strings.TrimSpace(network) == attachment.Network })
 	}
-	return candidate.Kind == allocator.KindPlain
+	return candidate.Kind == container.KindPlain
 }
 
 // ReadLiveSet implements Source. The age of a regular file counts from its modification time.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/gate"
 )
 
@@ -42,7 +43,7 @@ func TestEngineSaysNothingAboutAnotherEngine(t *testing.T) {
 	f := newCollectorFixture(t, "docker/web")
 	f.setAttributes("docker/web", allocator.Attributes{Name: OtherEngineName})
 	f.serveDocker(network)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker))
 	for range 120 {
 		f.serveDocker(network)
 		require.Equal(t, 1, f.countHeldAfter(time.Minute))
@@ -71,7 +72,7 @@ func TestListKeepsEveryIDThatItNames(t *testing.T) {
 }
 
 func TestListOfAPIAllocationsCoversNoImport(t *testing.T) {
-	require.False(t, newListSource(t, "web").Covers(Candidate{ID: "shop/web", Kind: allocator.KindImported}))
+	require.False(t, newListSource(t, "web").Covers(Candidate{ID: "shop/web", Kind: container.KindImported}))
 }
 
 func TestOnlyANetworkThatCanHaveThePoolEndsItsCreation(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 )
 
 func TestLeakPolicyAtEachBoundary(t *testing.T) {
@@ -43,7 +44,7 @@ func TestDryRunsCountALeakAndReleaseNothing(t *testing.T) {
 	f.setAttributes(formatID("gone"), allocator.Attributes{Namespace: sandbox})
 	f.config.IsDryRun = true
 	require.Equal(t, 1, f.countHeldAfterRuns(2*time.Hour))
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindCNI))
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindCNI))
 	for _, heldCount := range []int{1, 0} {
 		report, err := f.CollectNow(t.Context(), f.store, Options{MinAge: DefaultMinAge, DryRun: heldCount == 1})
 		require.NoError(t, err)
@@ -61,8 +62,8 @@ func TestClaimReplacesNoHolderWithoutEvidence(t *testing.T) {
 		}
 		f.serveDocker("invalid")
 		f.host.AdvanceClock(time.Hour)
-		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), id)
-		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, allocator.KindDocker), "the address is free")
+		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker), id)
+		require.False(t, f.ReleaseIfGone(t.Context(), firstOffset+1, container.KindDocker), "the address is free")
 	}
 }
 
@@ -82,9 +83,9 @@ func TestOnlyASwarmNetworkWithARemoteAllocatorPreventsTheListing(t *testing.T) {
 func TestRecentDockerHolderIsReplacedOnlyIfItCannotBeStarting(t *testing.T) {
 	f := newCollectorFixture(t, "docker/a")
 	f.serveDocker(`{"Scope":"swarm","IPAM":{"Config":[{"Subnet":"10.32.0.0/24"}]},"Containers":{}}`)
-	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder may be on another host of the Swarm")
+	require.False(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker), "the holder may be on another host of the Swarm")
 	f.setAttributes("docker/a", allocator.Attributes{Namespace: sandbox})
-	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, allocator.KindDocker), "the holder had started, and its namespace is gone")
+	require.True(t, f.ReleaseIfGone(t.Context(), firstOffset, container.KindDocker), "the holder had started, and its namespace is gone")
 }
 
 // fakeSource is a runtime that covers every CNI attachment, and lists all or none.
@@ -94,7 +95,7 @@ type fakeSource struct {
 	readCount int
 }
 
-func (*fakeSource) Covers(candidate Candidate) bool { return candidate.Kind == allocator.KindCNI }
+func (*fakeSource) Covers(candidate Candidate) bool { return candidate.Kind == container.KindCNI }
 
 func (s *fakeSource) ReadLiveSet(context.Context) (LiveSet, error) {
 	s.readCount++

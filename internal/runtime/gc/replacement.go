@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 )
@@ -28,14 +29,14 @@ func (c *Collector) ReleaseClaimedLeaks(ctx context.Context, offsets []block.Off
 	context.AfterFunc(ctx, done)
 	var releases sync.WaitGroup
 	for _, offset := range offsets {
-		releases.Go(func() { c.ReleaseIfGone(ctx, offset, allocator.KindPlain) })
+		releases.Go(func() { c.ReleaseIfGone(ctx, offset, container.KindPlain) })
 	}
 	releases.Wait()
 }
 
 // ReleaseIfGone releases the holder of offset, whose address a new container of claimantKind
 // asks for, if the holder's container is gone. It is safe for concurrent use.
-func (c *Collector) ReleaseIfGone(ctx context.Context, offset block.Offset, claimantKind allocator.Kind) (isReleased bool) {
+func (c *Collector) ReleaseIfGone(ctx context.Context, offset block.Offset, claimantKind container.Kind) (isReleased bool) {
 	holders, err := c.store.host.Lookup(request.SelectOffset(offset))
 	if err != nil || len(holders) == 0 || !isCollectable(holders[0]) {
 		return false
@@ -57,7 +58,7 @@ func (c *Collector) IsReplaceable(ctx context.Context, allocation allocator.Allo
 	}
 	policy, runtimes := leakPolicy{minAge: minReplacedAge}, verdict(0)
 	switch {
-	case holder.Kind != allocator.KindDocker:
+	case holder.Kind != container.KindDocker:
 	case holder.isGone:
 		// The namespace of a Docker container is recorded only after its start.
 		policy.minAge = 0
@@ -88,7 +89,7 @@ func (c *Collector) askDocker(ctx context.Context, holder Candidate, claimant al
 		case err != nil:
 		case live.Contains(holder):
 			return listed, 0
-		case holder.IsDetached, claimant.Kind == allocator.KindDocker && claimant.Name != OtherEngineName && live.countNetworks(holder) == 1:
+		case holder.IsDetached, claimant.Kind == container.KindDocker && claimant.Name != OtherEngineName && live.countNetworks(holder) == 1:
 			return omittedByDocker, 0
 		default:
 			return omittedByDocker, c.config.MinAge

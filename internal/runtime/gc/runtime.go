@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/container"
 	"ringlet/internal/runtime/cni"
 )
 
@@ -113,7 +113,7 @@ type dockerSource struct {
 	socket runtimeSocket
 }
 
-func (dockerSource) Covers(candidate Candidate) bool { return candidate.Kind == allocator.KindDocker }
+func (dockerSource) Covers(candidate Candidate) bool { return candidate.Kind == container.KindDocker }
 
 func (s dockerSource) ReadLiveSet(ctx context.Context) (LiveSet, error) {
 	networks, names, err := inspectDockerNetworks(ctx, s.socket)

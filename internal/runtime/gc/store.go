@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni"
@@ -48,13 +49,13 @@ func NewLocalStore(host Host, boot allocator.Boot, logger *slog.Logger) *LocalSt
 // isCollectable is false for plain API allocations, which stay until they are released.
 func isCollectable(allocation allocator.Allocation) bool {
 	kind := getKind(allocation)
-	return kind != allocator.KindPlain && kind != allocator.KindHostInterface
+	return kind != container.KindPlain && kind != container.KindHostInterface
 }
 
 // getKind is KindPlain for an ID that has the prefix and the slashes of an attachment, but that no plugin can send.
-func getKind(allocation allocator.Allocation) allocator.Kind {
-	if _, isAttachment := cni.ParseAllocationID(allocation.ID); allocation.Kind == allocator.KindCNI && !isAttachment {
-		return allocator.KindPlain
+func getKind(allocation allocator.Allocation) container.Kind {
+	if _, isAttachment := cni.ParseAllocationID(allocation.ID); allocation.Kind == container.KindCNI && !isAttachment {
+		return container.KindPlain
 	}
 	return allocation.Kind
 }
@@ -114,11 +115,11 @@ func (s *LocalStore) inspectAllocation(allocation allocator.Allocation, scan gat
 	candidate.IsInUse = isAlive || len(holders) > 0 || (!allocation.Namespace.IsKnown() && scan.Private[allocation.Offset] != nil)
 	// Without a namespace, only a CNI allocation is known to be a container's. Another may
 	// be Docker's auxiliary address or an imported router, which no interface here ever has.
-	isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == allocator.KindCNI)
+	isContainer := allocation.Namespace.IsKnown() || (hasRebooted && allocation.Kind == container.KindCNI)
 	// The host's own namespace, as for a virtual machine, shows nothing until a reboot.
 	isOnHost := !hasRebooted && allocation.Namespace.Matches(scan.Host)
 	candidate.isGone = isContainer && !isOnHost && !candidate.IsInUse && scan.Restriction == ""
-	candidate.IsDetached = candidate.Kind == allocator.KindDocker && isAlive && len(holders) == 0 && scan.Private[allocation.Offset] == nil &&
+	candidate.IsDetached = candidate.Kind == container.KindDocker && isAlive && len(holders) == 0 && scan.Private[allocation.Offset] == nil &&
 		!slices.ContainsFunc(scan.Sandboxes, allocation.Namespace.Matches)
 	return candidate, isAlive
 }

@@ -68,7 +68,7 @@ func (h *Host) publishClaims(done func(error)) {
 func (h *Host) ScanNamespaces() (api.ImportScan, error) {
 	var result api.ImportScan
 	err := h.AwaitLoop(func(done func(error)) {
-		h.Node.Allocator.AwaitScan(func() {
+		h.Node.Allocator.Quarantine.AwaitScan(func() {
 			scan := h.Node.Gate.LatestScan()
 			sandboxes, _ := h.Node.Gate.ListUnknownSandboxes()
 			result = api.ImportScan{Addresses: scan.Addresses, Sandboxes: sandboxes, IsComplete: scan.Restriction == ""}
@@ -88,7 +88,7 @@ func (h *Host) ClaimConfigured(acceptsSandboxes bool) error {
 		return err
 	}
 	return h.AwaitLoop(func(done func(error)) {
-		h.Node.Allocator.AwaitScan(func() {
+		h.Node.Allocator.Quarantine.AwaitScan(func() {
 			err := h.Node.Gate.LatestScan().Err
 			paths, unlocatedCount := h.Node.Gate.ListUnknownSandboxes()
 			if len(paths) > unlocatedCount && !acceptsSandboxes {

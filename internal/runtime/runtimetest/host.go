@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
@@ -122,7 +123,7 @@ func (h *Host) MustAllocate(t testing.TB, id string) string {
 	t.Helper()
 	requested := request.Allocation{ID: id}
 	if strings.HasPrefix(id, "docker/") {
-		requested.Kind = allocator.KindDocker
+		requested.Kind = container.KindDocker
 	}
 	result, err := h.Allocate(requested)
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/overlap"
+	"ringlet/internal/core/quarantine"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
 )
@@ -41,7 +42,7 @@ func (k *Kernel) hasAddress(offset block.Offset) bool {
 }
 
 // scanKernel implements gate.Scanner.
-func (h *Host) scanKernel(ticket allocator.ScanTicket, done func(gate.Scan)) {
+func (h *Host) scanKernel(ticket quarantine.Ticket, done func(gate.Scan)) {
 	own := allocator.Namespace{Inode: math.MaxUint64}
 	scan := gate.Scan{Configured: map[block.Offset][]allocator.Namespace{}, Namespaces: append([]allocator.Namespace{own}, h.Kernel.Sandboxes...), Host: own, Sandboxes: h.Kernel.Sandboxes}
 	scan.IsSearchPending, scan.Restriction = ticket.IsExhaustive && h.Kernel.IsSearchPending, h.Kernel.Restriction

@@ -71,7 +71,7 @@ func TestGateIgnoresAScanThatBeganBeforeTheRelease(t *testing.T) {
 		offset := target.Allocate("running").Wait().Result
 		s.exhaustSpace(target)
 		target.Kernel.ScanDuration = 200 * time.Millisecond
-		target.Node.Allocator.AwaitScan(func() {})
+		target.Node.Allocator.Quarantine.AwaitScan(func() {})
 		s.RunFor(100 * time.Millisecond)
 		target.Kernel.Configured.Add(offset)
 		target.Release("running")
@@ -177,7 +177,7 @@ func TestGateIsNamedInEveryRefusalThatAScanCauses(t *testing.T) {
 				}
 				s.RunFor(5 * time.Second)
 				target.Kernel = simulator.Kernel{ScanDuration: kernel.scanDuration, FailsScans: kernel.failsScans}
-				target.Node.Allocator.AwaitScan(func() {})
+				target.Node.Allocator.Quarantine.AwaitScan(func() {})
 				s.RunFor(time.Millisecond)
 				s.NoError(target.Release("static").Wait().Err)
 				s.ErrorContains(target.AllocateNext().Wait().Err, "wait for the scan")
