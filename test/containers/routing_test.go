@@ -153,14 +153,23 @@ func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
 	})
 }
 
-// The second host is the test's own namespace, where Docker runs with its firewall.
 func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
+	requireDockerTraffic(t, "all", "uplink")
+}
+
+func TestDockerContainersKeepTheirAddressInTheTunnel(t *testing.T) {
+	requireDockerTraffic(t, "vxlan", "ringlet0")
+}
+
+// requireDockerTraffic makes the test's own namespace the second host, where Docker runs with its firewall.
+// Docker's packets must reach the first host on arrivalInterface.
+func requireDockerTraffic(t *testing.T, mode, arrivalInterface string) {
 	runIsolated(t, slices.Concat([]string{"dockerd", "docker"}, containerdPrograms, podmanPrograms), func() {
 		configurePodman(t)
 		require.NoError(t, os.RemoveAll(rootFilesystem)) // startContainerd creates it again.
 		startContainerd(t)
 		createSwitch(t)
-		flags := []string{"--install-routes", "all", "--cidr", fleetBlock, "--join", routerAddress + ":6790,192.0.2.11:6790"}
+		flags := []string{"--install-routes", mode, "--cidr", fleetBlock, "--join", routerAddress + ":6790,192.0.2.11:6790"}
 		remote := startRoutedHost(t, 1, flags...)
 		local := startHost(t, nil, append(flags, "--docker", "--scan", "peers", "--name", "docker", "--listen", routerAddress+":6790")...)
 		// The daemon looks for Docker beside its runtime directory.
@@ -176,9 +185,11 @@ func TestDockerContainersKeepTheirAddressAcrossHosts(t *testing.T) {
 		id := runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", imageName)
 		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
 
-		remote.namespace.Run("iptables", "--append", "FORWARD", "--in-interface", "uplink", "!", "--source", address, "--jump", "DROP")
+		remote.namespace.Run("iptables", "--append", "FORWARD", "--in-interface", arrivalInterface, "--source", address, "--jump", "ACCEPT")
+		remote.namespace.Run("iptables", "--append", "FORWARD", "--destination", remote.containerAddress, "--jump", "DROP")
 		waitForSuccess(t, "docker", "exec", id, "ping", "-c", "1", "-W", "1", remote.containerAddress)
 		runCommand(t, "podman", "exec", remote.containerID, "ping", "-c", "1", address)
+		remote.namespace.Run(formatPing(address)...)
 		waitUntil(t, "another host names the container", func() bool { return strings.Contains(remote.runRinglet("lookup", address), " web\n") })
 		runCommand(t, "docker", "rm", "--force", id)
 		dockerd.stopWithSignal(os.Interrupt)

@@ -118,6 +118,39 @@ func TestModesSwitchHostByHostWithoutLosingAPacket(t *testing.T) {
 	})
 }
 
+// Static routes on the router stand in for BGP.
+func TestRoutedRacksSwitchToTheTunnelAndBackWithoutLosingAPacket(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "own")
+		runCommand(t, "nft", "flush chain inet router routed")
+		changeAnnouncements := func(action string) {
+			for _, local := range hosts {
+				local.containerAddresses = local.containerAddresses[:1]
+				runCommand(t, "ip", "route", action, local.containerAddresses[0], "via", local.address)
+			}
+		}
+		restartEach := func(flags ...string) {
+			for index, local := range hosts {
+				local.restartWithFlags(flags...)
+				peer := hosts[(index+2)%len(hosts)]
+				require.Equal(t, local.address, waitForExchange(t, local.namespace, peer.container, peer.containerAddresses[0]))
+				require.Equal(t, peer.address, waitForExchange(t, peer.namespace, local.container, local.containerAddresses[0]))
+			}
+		}
+		changeAnnouncements("add")
+		requireContainerTraffic(t, hosts)
+		requireNoLoss := startStreams(t, hosts)
+		restartEach("--accept-vxlan")
+		restartEach("--install-routes", "auto")
+		changeAnnouncements("delete")
+		restartEach()
+		changeAnnouncements("add")
+		restartEach("--install-routes", "own")
+		restartEach("--accept-vxlan=false")
+		requireNoLoss()
+	})
+}
+
 func TestPreviousOwnerRelaysPacketsWithoutAnEndlessLoop(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {
 		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")

@@ -127,13 +127,16 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	// A container can forge a member's address.
 	sender.addRule(hasNoReversePath, dropVerdict)
 
-	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
-	admission.addRule(slices.Concat(matchUDPPort(tunnel.Port), matchVXLANHeader(tunnel.NetworkIdentifier)), newGoto(sender))
+	port := &chain{name: "check_port"}
+	port.addRule(matchVXLANHeader(tunnel.NetworkIdentifier), newGoto(sender))
 	// The interface accepts every VNI, on every address of the host. Containers may use the port among themselves.
-	admission.addRule(matchUDPPort(tunnel.Port), &expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+	port.addRule(nil, &expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
 		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: encodeWord(unix.RTN_UNICAST)}, dropVerdict)
+
+	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
+	admission.addRule(matchUDPPort(tunnel.Port), newGoto(port))
 	if f.tableFamily != nftables.TableFamilyIPv4 || len(tunnel.RelaxedInterfaces) == 0 {
-		return []*chain{sender, admission}
+		return []*chain{sender, port, admission}
 	}
 
 	// Two hosts may choose different paths to each other, and a previous owner passes on a third host's packets.
@@ -145,7 +148,7 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	for _, name := range tunnel.RelaxedInterfaces {
 		admission.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(reversePath))
 	}
-	return []*chain{sender, reversePath, admission}
+	return []*chain{sender, port, reversePath, admission}
 }
 
 func (f family) buildRelayChain(tunnel Tunnel) *chain {

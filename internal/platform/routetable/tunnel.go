@@ -65,12 +65,14 @@ type Tunnel struct {
 	Port, MTU int
 	// IPv6Address, if valid, is the result of DeriveHostAddress for an IPv4 endpoint.
 	IPv6Address netip.Addr
+	// StaysDown leaves a new interface down, so that it accepts no packet.
+	StaysDown bool
 }
 
 // EnsureTunnel creates or repairs the interfaces, and returns the index of TunnelName. It leaves a correct one alone.
 func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
 	vxlan := &netlink.Vxlan{LinkAttrs: newLinkAttributes(vxlanName, tunnel.MTU), FlowBased: true, Port: tunnel.Port}
-	lowerIndex, err := t.ensureLink(vxlan, func(link netlink.Link) bool {
+	lowerIndex, err := t.ensureLink(vxlan, tunnel.StaysDown, func(link netlink.Link) bool {
 		installed, isVXLAN := link.(*netlink.Vxlan)
 		return isVXLAN && installed.FlowBased && installed.Port == tunnel.Port
 	})
@@ -79,7 +81,7 @@ func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
 	}
 	macvlan := &netlink.Macvlan{LinkAttrs: newLinkAttributes(TunnelName, tunnel.MTU), Mode: netlink.MACVLAN_MODE_PRIVATE}
 	macvlan.ParentIndex, macvlan.HardwareAddr = lowerIndex, tunnelMAC
-	deviceIndex, err = t.ensureLink(macvlan, func(link netlink.Link) bool {
+	deviceIndex, err = t.ensureLink(macvlan, tunnel.StaysDown, func(link netlink.Link) bool {
 		return link.Attrs().ParentIndex == lowerIndex && bytes.Equal(link.Attrs().HardwareAddr, tunnelMAC)
 	})
 	if err == nil {
@@ -91,6 +93,12 @@ func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
 	return deviceIndex, nil
 }
 
+// HasTunnel reports whether the interface TunnelName exists.
+func (t *Table) HasTunnel() bool {
+	_, err := t.handle.LinkByName(TunnelName)
+	return err == nil
+}
+
 func newLinkAttributes(name string, mtu int) netlink.LinkAttrs {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name, attributes.MTU = name, mtu
@@ -98,7 +106,7 @@ func newLinkAttributes(name string, mtu int) netlink.LinkAttrs {
 }
 
 // ensureLink replaces the interface with the name of expected unless isUsable, and sets it up without ARP.
-func (t *Table) ensureLink(expected netlink.Link, isUsable func(netlink.Link) bool) (deviceIndex int, _ error) {
+func (t *Table) ensureLink(expected netlink.Link, staysDown bool, isUsable func(netlink.Link) bool) (deviceIndex int, _ error) {
 	name, mtu := expected.Attrs().Name, expected.Attrs().MTU
 	link, err := t.handle.LinkByName(name)
 	if err != nil || !isUsable(link) {
@@ -112,7 +120,7 @@ func (t *Table) ensureLink(expected netlink.Link, isUsable func(netlink.Link) bo
 		errs = append(errs, t.handle.LinkSetMTU(link, mtu))
 	}
 	const expectedFlags = unix.IFF_UP | unix.IFF_NOARP
-	if link.Attrs().RawFlags&expectedFlags != expectedFlags {
+	if link.Attrs().RawFlags&expectedFlags != expectedFlags && !staysDown {
 		// The interface needs no link-local address and no router. Both writes fail on a kernel without IPv6.
 		_ = sysctl.WriteValue("ipv6/conf/"+name+"/addr_gen_mode", "1")
 		_ = sysctl.WriteValue("ipv6/conf/"+name+"/accept_ra", "0")

@@ -129,7 +129,11 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 			desired = i.appendPeerRoutes(desired, host)
 		} else if !ownership.HasLeft {
 			local := i.planLocalRoutes(host)
-			desired, err = append(desired, local...), errors.Join(err, i.prepareBridges(local), i.addNextHop(host))
+			desired, err = append(desired, local...), errors.Join(err, i.prepareBridges(local))
+			// In the mode VXLAN, the uplink needs no IPv6 unless a neighbor has another mode.
+			if nextHopErr := i.addNextHop(host); i.config.Mode != VXLAN {
+				err = errors.Join(err, nextHopErr)
+			}
 		}
 	}
 	if ownership.HasLeft {

@@ -45,6 +45,25 @@ type tunnel struct {
 	isRemoved         bool
 }
 
+// PrepareTunnel creates the interfaces of a missing tunnel, and leaves them down. The containers that start before
+// the first update, as after a reboot, then get the tunnel's MTU. That update reports any failure.
+func PrepareTunnel(config Config) {
+	table, err := routetable.Open()
+	if err != nil {
+		return
+	}
+	defer table.Close()
+	if !config.HasTunnel() || table.HasTunnel() {
+		return
+	}
+	endpoint, _ := netip.ParseAddrPort(config.Endpoint) // A name counts as IPv4.
+	i := installer{config: config, table: table, paths: map[netip.Addr]routetable.Path{}}
+	i.tunnel = tunnel{uplinks: map[int]routetable.Link{}, hostAddress: endpoint.Addr()}
+	device := i.describeDevice()
+	device.StaysDown = true
+	_, _ = table.EnsureTunnel(device)
+}
+
 // updateTunnel must precede the routes to peers. isReload also compares the installed members and routing rules.
 func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged bool) error {
 	t := &i.tunnel

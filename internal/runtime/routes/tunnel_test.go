@@ -95,3 +95,26 @@ func TestPeerWithoutAnyRouteIsReported(t *testing.T) {
 	require.Contains(t, f.listProblems()[0], "has no route on this host")
 	f.requireRoutes(localRoute, "10.32.2.0/24 nhid")
 }
+
+func TestPreparedTunnelHasItsMTUAndAcceptsNothingUntilTheFirstUpdate(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.runScript("ip link set uplink mtu 9000")
+	PrepareTunnel(f.config)
+	require.Contains(t, f.runScript("ip link show ringlet0"), "mtu 1450", "an existing tunnel stays")
+	f.runScript("ip link delete ringlet-vxlan")
+	PrepareTunnel(f.config)
+	require.Contains(t, f.runScript("ip link show ringlet0"), "mtu 8950")
+	require.NotContains(t, f.runScript("ss -uan"), ":6790")
+	f.restart()
+	require.Contains(t, f.runScript("ss -uan"), ":6790")
+	f.requireRoutes(localRoute, "10.32.2.0/24 nhid")
+}
+
+func TestTunnelCarriesIPv6OverAnUplinkWithoutIt(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.runScript("echo 1 >/proc/sys/net/ipv6/conf/uplink/disable_ipv6")
+	f.config.Mode, f.ownership.Blocks = VXLAN, append(f.ownership.Blocks, netip.MustParsePrefix("fd00::/64"))
+	f.ownership.Hosts[0].CIDRs, f.peer.CIDRs = parsePrefixes("fd00::100/120"), parsePrefixes("fd00::200/120")
+	f.restart()
+	require.Contains(t, f.runScript("ip -6 route get fd00::201"), "dev ringlet0")
+}
