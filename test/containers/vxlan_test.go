@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 var tunnelPrograms = []string{"nft"}
@@ -115,6 +117,36 @@ func TestModesSwitchHostByHostWithoutLosingAPacket(t *testing.T) {
 		leftovers := hosts[0].namespace.Run("sh", "-ec", "ip link; ip rule; ip -6 rule; ip nexthop; nft list ruleset")
 		require.NotRegexp(t, "ringlet0|vxlan|lookup 83|encap", leftovers)
 		require.Equal(t, "1\n", hosts[0].namespace.Run("cat", "/proc/sys/net/ipv4/conf/uplink/rp_filter"))
+	})
+}
+
+func TestUpgradeFromTheLatestReleaseLosesNoPacket(t *testing.T) {
+	releasedPath := prerequisite.BuildReleasedExecutable(t, binaryDirectory)
+	runIsolated(t, tunnelPrograms, func() {
+		createRacks(t)
+		currentPath := filepath.Join(binaryDirectory, "ringlet")
+		var hosts []*rackHost
+		for _, suffix := range []string{"11", "12"} {
+			added := newRackHost(t, ipv4Racks[0]+suffix, "--install-routes", "all", "--masquerade", "--join", routedSeeds)
+			added.arguments[slices.Index(added.arguments, currentPath)] = releasedPath
+			added.startDaemon()
+			hosts = append(hosts, added)
+		}
+		runCommand(t, append([]string{releasedPath}, hosts[0].formatCommand("init")[1:]...)...)
+		for _, local := range hosts {
+			local.waitUntilServing()
+			local.attachContainer(local.address, pluginCall{mainPlugin: vethPlugin})
+		}
+		requireContainerTraffic(t, hosts)
+		requireNoLoss := startStreams(t, hosts)
+		for _, local := range hosts {
+			local.arguments[slices.Index(local.arguments, releasedPath)] = currentPath
+			local.restartWithFlags()
+		}
+		for _, local := range hosts {
+			local.restartWithFlags("--install-routes", "auto")
+		}
+		requireNoLoss()
 	})
 }
 
