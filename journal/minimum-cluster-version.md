@@ -26,13 +26,14 @@ The raise needs no agreement, because versions merge by maximum. It is one log e
 
 Deleting the old versions also deleted the only way in which the simulator produced old data. `simulator.DowngradeImage` now removes from a log what an earlier version would not have written, and `MigrateFrom` restarts a cluster on such logs. About a fifth of the campaign's schedules start that way. It leaves epochs unchanged, so the six fixtures of real releases remain the authority on formats.
 
-With real daemons, 24 hosts of three sites were upgraded from 4c224661 one by one, through a burst and a split, and then raised to version 5. The checker found no duplicate among 6,101 addresses, no loss in 3,850 checks, and no needless refusal.
+With real daemons, 24 hosts of three sites were upgraded from 4c224661 one by one through a split, and then raised to version 5. The checker found no duplicate among 5,708 addresses, no loss in 3,299 checks, and no refusal. A run that added a burst beyond the free space of one side refused 1,151 starts, none needlessly, and had no duplicate or loss either.
 
 ## What went wrong
 
 - **The holds of the first release were not gated.** A first version released them with the raise, before the gate had started, so they would have been free without a scan. No test had covered those holds. The new one failed, and the release now follows the start of the gate.
 - **Several unit tests had run at version 1 by accident,** because their fixtures never raised it. The tests of `ownership` had never seen a numbered record, those of the verifier no witness's answer, and the causality test reached comparisons by hash only below version 3. They now run the shipped paths.
 - **A claim could wait 600 ms for nothing.** Hosts now exchange change counts before `init` too, which moved the random draws of every simulation. One seed then showed an old race: a claim overtook the epoch that named its owner, the owner answered with an older record, and the claimant waited for its retry. Such an answer now causes one early retry, after 100 to 200 ms.
+- **Two tests depend on the draws.** `TestIdleRingShrinksAndComesToRest` expected K29 within 10 seeds, and now searches further ones. `TestOverloadEndsWithTheSearchesThatCauseIt` runs 128 seeds although K28 fails about one in 300, so a third of all changes of the draws make it fail. This one did.
 - **The ring of a version 1 fixture changes at the start.** The owner of the block's first address gives it to the pool, which selects the site that decides the address plan. The compatibility test compares the stored digest, and expects exactly that change.
 
 ## What remains for old data
