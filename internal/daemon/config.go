@@ -56,6 +56,8 @@ type Config struct {
 	Masquerades   bool
 	AcceptsVXLAN  bool
 	VXLANPort     uint16
+	// BGPSocket is the control socket of BIRD, or "".
+	BGPSocket     string
 	MetricsListen string
 	Version       string
 	Runtimes      RuntimesConfig

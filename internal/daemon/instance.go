@@ -121,6 +121,7 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	}
 	i.startStorageTasks()
 	i.goroutines.Go(i.installRoutes)
+	i.goroutines.Go(i.watchCompanions)
 	return i.startRuntimes()
 }
 

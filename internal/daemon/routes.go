@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/daemon/metrics"
+	"ringlet/internal/runtime/companion"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
 	"ringlet/internal/runtime/routes/probe"
@@ -23,9 +25,10 @@ var (
 const watchTimeout = 20 * time.Second
 
 type routeWatch struct {
-	feed     *feed.Feed
-	released scan.RecentReleases
-	prober   probe.Prober
+	feed       *feed.Feed
+	released   scan.RecentReleases
+	companions companion.Monitor
+	prober     probe.Prober
 }
 
 func (c *Config) getRoutesConfig() routes.Config {
@@ -35,6 +38,10 @@ func (c *Config) getRoutesConfig() routes.Config {
 func (i *instance) watchRoutes() {
 	i.routeWatch.feed = feed.New(i.environment, i.node)
 	i.connectDataPlane()
+}
+
+func (i *instance) watchCompanions() {
+	i.routeWatch.companions.Run(i.lifetime, i.config.BGPSocket, i.config.Storage.RuntimeDirectory)
 }
 
 // installRoutes serves --install-routes and --masquerade for the instance's lifetime. It
@@ -90,6 +97,8 @@ func (i *instance) getRoutes(includesFleet bool, afterRevision string, cancelled
 
 func (i *instance) reportRoutes(overview *api.Overview) {
 	status := i.routeInstaller.GetStatus()
+	status.Problems = slices.Concat(status.Problems, i.routeWatch.companions.ListRouteProblems())
+	overview.Notices = append(overview.Notices, i.routeWatch.companions.ListNotices()...)
 	overview.Routes = api.RouteStatus{InstalledCount: status.RouteCount, UnroutedPeerCount: status.UnroutedPeerCount, Problems: status.Problems}
 	overview.Notices = append(overview.Notices, status.Problems...)
 	if status.Err != nil {

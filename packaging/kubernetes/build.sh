@@ -1,6 +1,7 @@
 #!/bin/sh
 # Usage: build.sh REPOSITORY OUTPUT_DIRECTORY
-# Builds the image REPOSITORY:VERSION with Podman, and a chart that installs it.
+# Builds the image REPOSITORY:VERSION with Podman, and a chart that installs it. It also builds
+# REPOSITORY:VERSION-bgp, which has BIRD, unless BGP_BASE_IMAGE is "none".
 set -eu
 
 usage='usage: build.sh REPOSITORY OUTPUT_DIRECTORY'
@@ -21,8 +22,14 @@ mkdir "$root/image/run"
 for directory in containerd crio k3s; do ln -s "/proc/1/root/run/$directory" "$root/image/run"; done
 podman build --quiet --arch "$(go env GOARCH)" ${BASE_IMAGE:+--build-arg "BASE_IMAGE=$BASE_IMAGE"} \
 	--file packaging/kubernetes/Containerfile --tag "$image" "$root/image" >/dev/null
+images=$image
+if [ "${BGP_BASE_IMAGE:-}" != none ]; then
+	podman build --quiet --arch "$(go env GOARCH)" ${BGP_BASE_IMAGE:+--build-arg "BASE_IMAGE=$BGP_BASE_IMAGE"} \
+		--file packaging/kubernetes/Containerfile.bgp --tag "$image-bgp" "$root/image" >/dev/null
+	images="$images $image-bgp"
+fi
 
 cp -RL packaging/kubernetes/chart "$root/chart"
 sed -i "s|^  repository: .*|  repository: \"$repository\"|" "$root/chart/values.yaml"
 helm package --version "$version" --app-version "$version" --destination "$output_directory" "$root/chart"
-echo "Next: podman push $image"
+for image in $images; do echo "Next: podman push $image"; done

@@ -42,10 +42,14 @@ type cluster struct {
 	nodes map[string]*machine
 	// machineIDs holds the machine ID of each future node that does not get a random one.
 	machineIDs map[string]string
+	// isRouted gives each site its own network of testdata/router.sh, and the nodes the images with BIRD and kube-router.
+	isRouted bool
 }
 
 // startCluster starts a control plane without nodes, and builds the chart as newVersion.
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return buildCluster(t, false) }
+
+func buildCluster(t *testing.T, isRouted bool) *cluster {
 	prerequisite.RequireRoot(t)
 	prerequisite.RequirePrograms(t, "kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "etcd", "helm",
 		"containerd", "runc", "podman", "busybox", "iptables", "nft", "openssl", "findmnt", pluginDirectory+"/ptp")
@@ -53,10 +57,14 @@ func startCluster(t *testing.T) *cluster {
 		prerequisite.ReportMissing(t, "this test requires cgroup v2")
 	}
 	t.Parallel()
-	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}, machineIDs: map[string]string{}}
+	c := &cluster{t: t, sharedDirectory: t.TempDir(), nodes: map[string]*machine{}, machineIDs: map[string]string{}, isRouted: isRouted}
 	c.control = bootMachine(t, "control", c.sharedDirectory)
+	build := "testdata/build-chart.sh ../.. " + newVersion
+	if isRouted {
+		build = "testdata/build-tools-image.sh; " + build + " localhost/tools:test"
+	}
 	var group errgroup.Group
-	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"sh", "-ec", "testdata/build-base-image.sh; testdata/build-chart.sh ../.. " + newVersion}} {
+	for _, command := range [][]string{{"testdata/control-plane.sh"}, {"sh", "-ec", "testdata/build-base-image.sh; " + build}} {
 		group.Go(func() error {
 			_, err := c.control.tryCommand(command...)
 			return err
@@ -84,15 +92,29 @@ func getNodeAddress(name string) string {
 	return fmt.Sprint("192.0.2.", 10*int(name[0]-'a'+1)+int(name[2]-'0'))
 }
 
+// getNetwork returns the bridge of a node, and the start of the addresses on it.
+func (c *cluster) getNetwork(name string) (bridge, ipv4Prefix, ipv6Prefix string) {
+	if number := int(name[0] - 'a' + 1); c.isRouted {
+		return fmt.Sprint("network-", number), fmt.Sprintf("172.16.%d.", number), fmt.Sprintf("2001:db8:%d::", number)
+	}
+	return "switch", "192.0.2.", "2001:db8::"
+}
+
+func (c *cluster) getAddress(name string) string {
+	_, ipv4Prefix, _ := c.getNetwork(name)
+	return ipv4Prefix + strings.TrimPrefix(getNodeAddress(name), "192.0.2.")
+}
+
 func (c *cluster) addNodes(names ...string) {
 	for _, name := range names {
 		c.nodes[name] = bootMachine(c.t, name, c.sharedDirectory)
 		if machineID := c.machineIDs[name]; machineID != "" {
 			c.nodes[name].runCommand("sh", "-c", "echo "+machineID+" >/etc/machine-id")
 		}
+		bridge, _, _ := c.getNetwork(name)
 		// The node's PID is valid only in the test's own PID namespace.
 		output, err := exec.Command("nsenter", "--target", c.control.pid, "--net",
-			"ip", "link", "add", name, "up", "master", "switch", "type", "veth", "peer", "name", "eth0", "netns", c.nodes[name].pid).CombinedOutput()
+			"ip", "link", "add", name, "up", "master", bridge, "type", "veth", "peer", "name", "eth0", "netns", c.nodes[name].pid).CombinedOutput()
 		require.NoError(c.t, err, "%s", output)
 	}
 	c.runOnNodes(names, func(node *machine) error {
@@ -100,7 +122,8 @@ func (c *cluster) addNodes(names ...string) {
 		if node.name == secondReleaseNode || node.name == migratedNode {
 			labels = "release=" + node.name
 		}
-		_, err := node.tryCommand("testdata/node.sh", getNodeAddress(node.name), labels, pluginDirectory)
+		_, _, ipv6Prefix := c.getNetwork(node.name)
+		_, err := node.tryCommand("testdata/node.sh", c.getAddress(node.name), labels, pluginDirectory, ipv6Prefix)
 		return err
 	})
 	for _, name := range names {
@@ -168,7 +191,7 @@ func (c *cluster) waitForReadyNodes() {
 	c.t.Helper()
 	c.runKubectl("wait", "nodes", "--all", "--for", "condition=Ready", "--timeout", waitTimeout.String())
 	c.waitForRollout("--namespace", "kube-system", "daemonset/ringlet")
-	c.control.waitForOutput("", "sh", "-c", `test "$(kubectl --namespace kube-system get pods --output 'jsonpath={.items[*].metadata.labels.controller-revision-hash}' | tr ' ' '\n' | sort -u | wc -l)" = 1`)
+	c.control.waitForOutput("", "sh", "-c", `test "$(kubectl --namespace kube-system get pods --selector app.kubernetes.io/name=ringlet --output 'jsonpath={.items[*].metadata.labels.controller-revision-hash}' | tr ' ' '\n' | sort -u | wc -l)" = 1`)
 }
 
 // queryRinglet runs the node's own ringlet command.

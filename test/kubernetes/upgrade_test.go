@@ -106,6 +106,7 @@ func (c *cluster) checkUpgrade() {
 	for _, node := range c.nodes {
 		require.Equal(c.t, newVersion, getStatus(node).Version)
 		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
+		require.NotContains(c.t, node.runCommand("ip", "link"), tunnelInterface, "a release that routes directly keeps its mode")
 		require.Contains(c.t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), "ringlet-veth")
 	}
 	require.Equal(c.t, key, c.readClusterKey())
@@ -128,6 +129,8 @@ func (c *cluster) checkOldPods() {
 
 // checkUninstallation runs the commands of the manual.
 func (c *cluster) checkUninstallation() {
+	c.installChart(newVersion, "routing.mode=auto")
+	c.waitForReadyNodes()
 	manual, err := os.ReadFile("../../docs/kubernetes.md")
 	require.NoError(c.t, err)
 	scripts := regexp.MustCompile("(?s)## Uninstall.*?```sh(.*?)```.*?```sh(.*?)```").FindStringSubmatch(string(manual))
@@ -139,7 +142,7 @@ func (c *cluster) checkUninstallation() {
 		node.runCommand("sh", "-ec", "nft add table ip ringlet_port_6790; nft add table ip6 ringlet_port_7000; touch /var/lib/.ringlet-mount-ringlet")
 		node.runCommand("sh", "-ec", scripts[2])
 		require.NotRegexp(c.t, `ringlet|10\.32\.`, node.runCommand("sh", "-c",
-			"ls -A /var/lib /run /etc/cni/net.d /opt/cni/bin /usr/local/bin; nft list tables; ip route show table all; busybox ps -o comm"))
+			"ls -A /var/lib /run /etc/cni/net.d /opt/cni/bin /usr/local/bin; nft list tables; ip link; ip route show table all; ip rule | grep -w 83 | sed s/^/ringlet/; busybox ps -o comm"))
 	}
 	require.Empty(c.t, c.nodes["a-1"].runCommand("ls", "-A", "/opt/linked"))
 	c.installChart(newVersion, "cidr=10.80.0.0/22", "cni.mtu=1400")

@@ -16,25 +16,16 @@ import (
 
 // environment is what the parts of an agent share.
 type environment struct {
-	options     *options
-	server      *kubeapi.Client
-	backoff     kubeapi.Backoff
-	logger      *slog.Logger
-	lastWarning string
-}
-
-// logWarning logs err unless it is nil or repeats the previous warning.
-func (e *environment) logWarning(err error) {
-	if err != nil && err.Error() != e.lastWarning {
-		e.lastWarning = err.Error()
-		e.logger.Warn(e.lastWarning)
-	}
+	options *options
+	server  *kubeapi.Client
+	backoff kubeapi.Backoff
+	supervisor.WarningLog
 }
 
 // retryUntilSuccess repeats a step that needs the API server. It returns false if ctx ends first.
 func (e *environment) retryUntilSuccess(ctx context.Context, step func(context.Context) error) bool {
 	for err := step(ctx); err != nil; err = step(ctx) {
-		e.logWarning(err)
+		e.LogWarning(err)
 		if !supervisor.SleepFor(ctx, e.backoff.DrawDelay()) {
 			return false
 		}
@@ -63,16 +54,18 @@ type agent struct {
 }
 
 func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*agent, error) {
-	shared := &environment{options: values, server: server, backoff: kubeapi.Backoff{Client: server}, logger: logger}
+	shared := &environment{options: values, server: server, backoff: kubeapi.Backoff{Client: server}}
+	shared.Logger = logger
 	keyFile, err := supervisor.CreateMemoryFile()
 	return &agent{
 		environment: shared, client: client.New(values.runtimeDirectory),
 		record: &clusterRecord{environment: shared}, label: &siteLabel{environment: shared},
 		keys: &keyStore{environment: shared, file: keyFile},
 		pod: &rollout.Pod{
-			Name: values.podName, NodeName: values.nodeName, Revision: values.revision, SecretName: values.keySecretName,
-			DataDirectory: values.dataDirectory, RuntimeDirectory: values.runtimeDirectory,
-			MinReadyDuration: values.minReadyDuration, Server: server, Logger: logger,
+			Name: values.podName, NodeName: values.nodeName, Revision: values.revision,
+			SecretName: values.keySecretName, DataDirectory: values.dataDirectory,
+			RuntimeDirectory: values.runtimeDirectory, MinReadyDuration: values.minReadyDuration,
+			Server: server, Logger: logger,
 		},
 	}, err
 }
@@ -85,7 +78,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		NodePaths:     a.options.nodePaths,
 		DataDirectory: a.options.dataDirectory, DataParentDirectory: a.options.dataParentDirectory,
 	})
-	a.logWarning(err)
+	a.LogWarning(err)
 	defer a.mounts.Close()
 	if a.lock, err = supervisor.OpenLock(a.options.runtimeDirectory); err != nil {
 		return err
@@ -96,7 +89,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	}()
 	if a.lock.TryAcquire() {
 		// The node must not start pods with another allocator while this pod waits for the API server.
-		a.logWarning(a.disableOverridingConfigs())
+		a.LogWarning(a.disableOverridingConfigs())
 		a.lock.Release()
 	}
 	return a.runStates(ctx)
@@ -118,7 +111,7 @@ func (a *agent) delayTermination(ctx context.Context) (context.Context, context.
 
 // renewMounts is stateRemounting. After an error the kubelet restarts the container, with new mounts.
 func (a *agent) renewMounts(context.Context) (_ state, err error) {
-	a.logger.Warn("a directory of the node was deleted, emptied or replaced; mounting it again")
+	a.Logger.Warn("a directory of the node was deleted, emptied or replaced; mounting it again")
 	a.lock.Close()
 	if err = a.mounts.ReplaceStaleMounts(); err != nil {
 		return "", err
@@ -134,7 +127,7 @@ func (a *agent) renewMounts(context.Context) (_ state, err error) {
 
 // waitForDisk is stateAwaitingDisk.
 func (a *agent) waitForDisk(ctx context.Context) (state, error) {
-	a.logWarning(errors.Join(a.mounts.CheckDataDisk(a.options.getDataDiskPath()), a.setReadiness(false)))
+	a.LogWarning(errors.Join(a.mounts.CheckDataDisk(a.options.getDataDiskPath()), a.setReadiness(false)))
 	supervisor.SleepFor(ctx, supervisor.TickInterval)
 	return stateHolding, nil
 }
@@ -148,6 +141,6 @@ func (a *agent) stayDeparted(ctx context.Context) (state, error) {
 
 // resetHost is stateResetting.
 func (a *agent) resetHost(ctx context.Context) (state, error) {
-	a.logWarning(supervisor.RunToCompletion(a.newRingletCommand(ctx, "reset")))
+	a.LogWarning(supervisor.RunToCompletion(a.newRingletCommand(ctx, "reset")))
 	return stateHolding, nil
 }

@@ -223,8 +223,8 @@ func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 			if local.findCluster(t.Context(), api.Status{}) != nil {
 				require.NoError(t, local.findCluster(t.Context(), api.Status{}), "the settings must be stable")
 			}
-			require.Contains(t, local.lastWarning, test.expectedWarning)
-			require.Equal(t, test.expectedSeeds != nil, strings.Contains(local.lastWarning, "cannot reach the daemon"), local.lastWarning)
+			require.Contains(t, local.LastWarning, test.expectedWarning)
+			require.Equal(t, test.expectedSeeds != nil, strings.Contains(local.LastWarning, "cannot reach the daemon"), local.LastWarning)
 			for index, number := range test.expectedSeeds {
 				require.Len(t, local.settings.Seeds, len(test.expectedSeeds))
 				require.Equal(t, local.options.formatPeerEndpoint(fake.getNodeAddress(number)), local.settings.Seeds[index])
@@ -306,7 +306,7 @@ func TestAClusterThatMayHaveServedIsNeverReset(t *testing.T) {
 		require.Equal(t, "recorded", local.settings.ClusterID, "the daemon must refuse its state")
 		require.Equal(t, "other", local.options.readSettings().ClusterID)
 		local.withdrawForeignNode()
-		require.Contains(t, local.lastWarning, "belongs to cluster other")
+		require.Contains(t, local.LastWarning, "belongs to cluster other")
 	}
 }
 

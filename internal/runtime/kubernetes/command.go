@@ -6,6 +6,8 @@ package kubernetes
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -16,6 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/bgp"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 )
@@ -32,6 +36,7 @@ type options struct {
 	site, siteLabel, machineIDSource  string
 	clusterID                         string
 	extraSeeds                        []string
+	hasPolicyEnforcer                 bool
 	needsImport, allowsRouted         bool
 	runtimeDirectory, dataDirectory   string
 	dataParentDirectory               string
@@ -80,6 +85,7 @@ func NewCommand() *cobra.Command {
 	flags.StringSliceVar(&values.extraSeeds, "extra-seeds", nil, "seeds outside this Kubernetes cluster, as `HOST:PORT,...`")
 	flags.BoolVar(&values.allowsRouted, "allow-routed", false, "found the cluster as ringlet init --allow-routed does")
 	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
+	flags.BoolVar(&values.hasPolicyEnforcer, "policy-enforcer", false, "a program enforces NetworkPolicy objects, so they need no notice")
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")
 	flags.StringVar(&values.recordFile, "record-file", "/etc/ringlet-cluster/"+clusterIDField, "the `file` in which the kubelet mounts the ID in --record")
@@ -93,7 +99,7 @@ func NewCommand() *cobra.Command {
 	for _, name := range []string{"node", "host-ip"} {
 		_ = run.MarkFlagRequired(name) // The flag exists.
 	}
-	root.AddCommand(run, newOfflineCommand(&values), &cobra.Command{
+	root.AddCommand(run, newOfflineCommand(&values), newBGPCommand(&values), &cobra.Command{
 		Use: "fence-hook", Short: "Act as a fence hook that reports the machines in the ConfigMap ringlet-terminated", Args: cobra.NoArgs,
 		RunE: values.withAPIServer(runFenceHook),
 	})
@@ -136,4 +142,26 @@ func newOfflineCommand(values *options) *cobra.Command {
 	}
 	offline.Flags().SetInterspersed(false)
 	return offline
+}
+
+func newBGPCommand(values *options) *cobra.Command {
+	speaker := bgp.Speaker{PrivateDirectory: "/tmp"}
+	var encodedValues string
+	command := &cobra.Command{
+		Use: "bgp", Short: "Configure and supervise BIRD, which announces the node's CIDRs", Args: cobra.NoArgs,
+		RunE: values.withAPIServer(func(ctx context.Context, values *options, server *kubeapi.Client) error {
+			if err := json.Unmarshal([]byte(encodedValues), &speaker.Values); err != nil {
+				return fmt.Errorf("routing.bgp: %w", err)
+			}
+			speaker.Server, speaker.Logger = server, slog.New(slog.NewJSONHandler(os.Stderr, nil))
+			speaker.RuntimeDirectory, speaker.DaemonClient = values.runtimeDirectory, client.New(values.runtimeDirectory)
+			return speaker.Run(ctx)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&speaker.NodeName, "node", "", "the node's name")
+	flags.TextVar(&speaker.HostIP, "host-ip", netip.Addr{}, "the node's address")
+	flags.StringVar(&encodedValues, "values", "", "the chart's value routing.bgp, as `JSON`")
+	flags.StringVar(&speaker.PasswordFile, "password-file", "", "`file` with the password of every session")
+	return command
 }

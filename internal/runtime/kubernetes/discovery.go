@@ -27,9 +27,9 @@ type discovery struct {
 // loadSettings is stateLoadingSettings. Meanwhile a previous pod may serve.
 func (a *agent) loadSettings(ctx context.Context) (state, error) {
 	if a.keys.keys != nil {
-		a.logger.Warn("the data directory now has other settings, as after a late mount; reading them")
+		a.Logger.Warn("the data directory now has other settings, as after a late mount; reading them")
 		a.lock.Release()
-		a.logWarning(a.setReadiness(false))
+		a.LogWarning(a.setReadiness(false))
 	}
 	if a.retryUntilSuccess(ctx, a.prepareSettings) && a.keys.keys == nil {
 		a.retryUntilSuccess(ctx, a.prepareKeys)
@@ -38,7 +38,8 @@ func (a *agent) loadSettings(ctx context.Context) (state, error) {
 }
 
 func (a *agent) prepareKeys(ctx context.Context) error {
-	return a.keys.prepareKeys(ctx, cmp.Or(a.settings.ClusterID, a.record.recordedID) != "" || len(a.options.extraSeeds) > 0)
+	hasCluster := cmp.Or(a.settings.ClusterID, a.record.recordedID) != "" || len(a.options.extraSeeds) > 0
+	return a.keys.prepareKeys(ctx, hasCluster)
 }
 
 // prepareSettings takes a.settings from the API server, or else from the node's copy. It
@@ -57,7 +58,7 @@ func (a *agent) prepareSettings(ctx context.Context) error {
 	if err != nil && !hasCopy {
 		return err
 	} else if err != nil {
-		a.logWarning(err)
+		a.LogWarning(err)
 		// A wrong value must fail during its own rollout, and not at a later restart.
 		found.settings = a.settings
 		found.Site, found.ClusterID = cmp.Or(a.options.site, found.Site), a.record.selectClusterID(found.ClusterID)
@@ -75,8 +76,8 @@ func (a *agent) setSettings(values settings) {
 	}
 }
 
-// waitForRecord is stateAwaitingRecord. It delays the daemon while the record is empty, since the node's state may be an
-// earlier cluster's. For a confirmed member it has a timeout, because the ready pods may need this node to restore it.
+// waitForRecord is stateAwaitingRecord. It delays the daemon while the record is empty, since the node's state may be
+// an earlier cluster's. A confirmed member has a timeout, because the ready pods may need it to restore the record.
 func (a *agent) waitForRecord(ctx context.Context) (state, error) {
 	if a.record.joinedID == "" || a.record.recordedID != "" || a.options.clusterID != "" {
 		return stateAcquiringLock, nil
@@ -88,7 +89,7 @@ func (a *agent) waitForRecord(ctx context.Context) (state, error) {
 			a.retryUntilSuccess(ctx, a.requireRecord)
 		}
 	} else {
-		a.logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists "+
+		a.Logger.Warn("the node's state predates this installation, so the daemon waits until the ConfigMap exists "+
 			"and has a cluster's ID", "name", a.options.recordName)
 		a.retryUntilSuccess(ctx, a.requireRecord)
 	}
@@ -129,13 +130,14 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (fo
 	found.Seeds = a.selectSeeds(found.peers)
 
 	candidate := cmp.Or(localClusterID, a.record.joinedID)
-	if slices.ContainsFunc(found.peers, func(other peer) bool { return other.isReady && other.address != a.options.hostIP }) {
+	isOtherReadyNode := func(other peer) bool { return other.isReady && other.address != a.options.hostIP }
+	if slices.ContainsFunc(found.peers, isOtherReadyNode) {
 		// A cluster serves, and this node's may be another. Its members restore the record.
 		candidate = ""
 	} else if a.record.joinedID != "" && a.record.recordedID == "" && !a.record.isConfirmed() {
 		// The members of this installation's cluster may be cut off or powered off.
 		if err := a.requireNoServingPod(ctx); err != nil {
-			a.logWarning(err)
+			a.LogWarning(err)
 			candidate = ""
 		}
 	}
@@ -144,6 +146,6 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (fo
 	if found.ClusterID == "" {
 		return found, err
 	}
-	a.logWarning(err)
+	a.LogWarning(err)
 	return found, nil
 }

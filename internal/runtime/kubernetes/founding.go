@@ -26,7 +26,7 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 		return errRestart
 	}
 	if err != nil {
-		a.logWarning(err)
+		a.LogWarning(err)
 		return nil
 	}
 	if a.record.contradictsID(status.ClusterID) {
@@ -36,12 +36,12 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 			return errReset
 		}
 		a.record.joinedID, a.record.isFounding = status.ClusterID, false
-		a.logWarning(a.saveSettings())
+		a.LogWarning(a.saveSettings())
 	}
 	isFounder := false
 	if found.ClusterID == "" {
 		isFounder, err = a.selectFounder(ctx, &found)
-		a.logWarning(err)
+		a.LogWarning(err)
 	}
 	if !found.isEqual(a.settings) {
 		a.settings = found.settings
@@ -63,9 +63,10 @@ func (a *agent) selectFounder(ctx context.Context, found *discovery) (isFounder 
 	}
 	candidates := found.peers[:min(len(found.peers), sampleSize)]
 	if !slices.Contains(candidates, peer{address: a.options.hostIP}) {
-		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers to found the cluster")
+		return false, errors.New("waiting for one of the first endpoints of the Service ringlet-peers " +
+			"to found the cluster")
 	}
-	nodeCount, err := a.server.CountSelectedNodes(ctx)
+	nodeCount, err := a.server.CountSelectedNodes(ctx, "ringlet")
 	if err != nil || nodeCount == 0 {
 		return false, err
 	}
@@ -92,14 +93,16 @@ func (a *agent) foundCluster(ctx context.Context) {
 	defer cancel()
 	// The record, instead of a token, prevents a second founding.
 	result, err := client.Post[api.InitResult](ctx, a.client, api.InitPath, api.InitRequest{
-		NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted, IsStandalone: true, WithoutToken: true,
+		NeedsImport: a.options.needsImport, AllowsRouted: a.options.allowsRouted,
+		IsStandalone: true, WithoutToken: true,
 	})
 	if err != nil && api.ConvertError(err).Cause == advice.CauseRouteOverlap {
-		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted if that route is meant for the pods", err)
+		err = fmt.Errorf("%w; choose another cidr, or set the value allowRouted "+
+			"if that route is meant for the pods", err)
 	}
-	a.logWarning(err)
+	a.LogWarning(err)
 	if result.IsNew {
 		a.backoff.ResetInterval()
-		a.logger.Info("founded the cluster", "cluster", result.ClusterID, "member_count", result.MemberCount)
+		a.Logger.Info("founded the cluster", "cluster", result.ClusterID, "member_count", result.MemberCount)
 	}
 }

@@ -41,7 +41,7 @@ func (a *agent) disableOverridingConfigs() error {
 	}
 	names, err := config.DisableOverridingFiles()
 	if len(names) > 0 {
-		a.logger.Warn("disabled the network configurations that took precedence over Ringlet's; "+
+		a.Logger.Warn("disabled the network configurations that took precedence over Ringlet's; "+
 			"recreate the pods that started with them, since their addresses may be duplicates", "files", names)
 	}
 	return err
@@ -49,7 +49,8 @@ func (a *agent) disableOverridingConfigs() error {
 
 // withdrawNode makes the node and the pod unready, and logs cause.
 func (a *agent) withdrawNode(cause error) {
-	a.logWarning(errors.Join(cause, a.options.getNetworkConfig().Remove(), a.disableOverridingConfigs(), a.setReadiness(false)))
+	err := a.options.getNetworkConfig().Remove()
+	a.LogWarning(errors.Join(cause, err, a.disableOverridingConfigs(), a.setReadiness(false)))
 }
 
 func (a *agent) withdrawDepartedNode() {

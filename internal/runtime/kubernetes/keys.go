@@ -46,7 +46,8 @@ func (s *keyStore) prepareKeys(ctx context.Context, hasCluster bool) error {
 		return fmt.Errorf("read or generate the cluster's key: %w", err)
 	}
 	if len(contents) == 0 {
-		return fmt.Errorf("the Secret %s has no %q; store the key file of the cluster there", s.options.keySecretName, keyField)
+		return fmt.Errorf("the Secret %s has no %q; store the key file of the cluster there",
+			s.options.keySecretName, keyField)
 	}
 	return s.setContents(contents)
 }
@@ -75,7 +76,7 @@ func (s *keyStore) followSecret(ctx context.Context) {
 			s.secretContents.Store(&contents)
 		} else if errors.Is(err, kubeapi.ErrNotPermitted) && !hasWarned {
 			hasWarned = true
-			s.logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; "+
+			s.Logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; "+
 				"finish or roll back the rollout first", "error", err)
 		}
 	}
@@ -91,14 +92,14 @@ func (s *keyStore) copyMountedKeys() bool {
 		return false
 	}
 	if err = s.setContents(mounted); err != nil {
-		s.logWarning(fmt.Errorf("cannot reload the keys: %w", err))
+		s.LogWarning(fmt.Errorf("cannot reload the keys: %w", err))
 	}
 	return err == nil
 }
 
 func (s *keyStore) reloadKeys(daemon *supervisor.Process) {
 	if isChanged := s.copyMountedKeys(); isChanged {
-		s.logWarning(daemon.Signal(syscall.SIGHUP))
+		s.LogWarning(daemon.Signal(syscall.SIGHUP))
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 // lasts as long as the key's Secret, so one key founds one cluster.
 type clusterRecord struct {
 	*environment
-	// recordedID is the last known ID in the ConfigMap, and joinedID that of the cluster in which the node may have served.
+	// recordedID is the last known ID in the ConfigMap. joinedID is the cluster in which the node may have served.
 	recordedID, joinedID string
 	// backedUpID is the ID that this agent last wrote to the backup.
 	backedUpID string
@@ -45,7 +45,7 @@ func (r *clusterRecord) restoreFrom(saved settings) {
 	r.recordedID = cmp.Or(r.readMountedID(), saved.ConflictingID)
 }
 
-// saveTo returns the node's copy of values. It has no cluster's ID before the daemon has joined, since that may be wrong.
+// saveTo returns the node's copy of values. It omits a cluster that the daemon has not joined, which may be wrong.
 func (r *clusterRecord) saveTo(values settings) settings {
 	if r.recordedID == r.joinedID {
 		r.confirmedInstallationID = cmp.Or(r.installationID, r.confirmedInstallationID)
@@ -122,7 +122,7 @@ func (r *clusterRecord) synchronizeID(ctx context.Context, candidate string) err
 		return fmt.Errorf("read or record the cluster's ID: %w", err)
 	}
 	r.recordedID = cmp.Or(recorded, r.getConflictingID())
-	r.logWarning(r.writeBackup(ctx, recorded))
+	r.LogWarning(r.writeBackup(ctx, recorded))
 	return nil
 }
 
@@ -137,7 +137,8 @@ func (r *clusterRecord) selectIDToStore(ctx context.Context, candidate, unconfir
 		return cmp.Or(backedUpID, candidate), err
 	}
 	// Pods may still have that cluster's addresses, so neither it nor a new cluster may serve without the operator.
-	unconfirmedID, err = r.server.InitializeField(ctx, "configmaps/"+r.options.recordName, unconfirmedIDField, candidate)
+	resource := "configmaps/" + r.options.recordName
+	unconfirmedID, err = r.server.InitializeField(ctx, resource, unconfirmedIDField, candidate)
 	return "", errors.Join(err, fmt.Errorf("a node has the state of cluster %s, which no ConfigMap records; "+
 		"to continue that cluster, set the value clusterID; to found another, uninstall completely", unconfirmedID))
 }
@@ -147,7 +148,9 @@ func (r *clusterRecord) writeBackup(ctx context.Context, recordedID string) erro
 	if recordedID != "" && recordedID != r.backedUpID {
 		secret, err := r.server.GetDataObject(ctx, "secrets/"+r.options.keySecretName)
 		if uid := secret.Metadata.UID; err == nil {
-			data := map[string]string{clusterIDField: recordedID, installationIDField: r.installationID, secretUIDField: uid}
+			data := map[string]string{
+				clusterIDField: recordedID, installationIDField: r.installationID, secretUIDField: uid,
+			}
 			err = r.server.ApplyConfigMap(ctx, r.options.recordName+"-backup", data, r.options.keySecretName, uid)
 		}
 		if err != nil {
@@ -180,8 +183,9 @@ func (e *environment) requireNoServingPod(ctx context.Context) error {
 	for _, other := range pods {
 		// On a node that is cut off, Kubernetes clears only the condition Ready.
 		if other.HasCondition("ContainersReady") {
-			return fmt.Errorf("the pod %s on the node %s was last reported as ready, so a cluster exists; waiting for it to "+
-				"restore the ConfigMap %s and the Secret %s; if its machine is gone for good, delete the Node",
+			return fmt.Errorf("the pod %s on the node %s was last reported as ready, so a cluster exists; "+
+				"waiting for it to restore the ConfigMap %s and the Secret %s; "+
+				"if its machine is gone for good, delete the Node",
 				other.Metadata.Name, other.Spec.NodeName, e.options.recordName, e.options.keySecretName)
 		}
 	}

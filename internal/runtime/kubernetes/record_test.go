@@ -68,7 +68,7 @@ func TestPodThatWasCutOffWhileReadyPreventsANewClusterAndANewKey(t *testing.T) {
 	defer listener.Close()
 	require.ErrorIs(t, local.findCluster(t.Context(), api.Status{}), errRestart)
 	require.NoError(t, local.findCluster(t.Context(), api.Status{}))
-	require.Contains(t, local.lastWarning, "a cluster exists")
+	require.Contains(t, local.LastWarning, "a cluster exists")
 }
 
 func TestTheRecordOverridesASavedClusterID(t *testing.T) {

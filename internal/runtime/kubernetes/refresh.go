@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/platform/hostnetwork"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 const (
@@ -49,11 +50,30 @@ func (a *agent) refreshMember(ctx context.Context, status api.Status) error {
 	cidrs, err := a.server.ListServiceCIDRs(ctx)
 	if err != nil {
 		a.refreshTime = a.refreshTime.Add(kubeapi.MaxInterval)
-	} else if !slices.Equal(cidrs, a.settings.ServiceCIDRs) {
+		return nil
+	}
+	a.LogWarning(a.updateNotices(ctx))
+	if !slices.Equal(cidrs, a.settings.ServiceCIDRs) {
 		a.settings.ServiceCIDRs = cidrs
 		return errRestart
 	}
 	return nil
+}
+
+// updateNotices writes what the daemon shows in `ringlet status` for the agent.
+func (a *agent) updateNotices(ctx context.Context) error {
+	var notices string
+	if !a.options.hasPolicyEnforcer {
+		hasPolicy, err := a.server.HasNetworkPolicy(ctx)
+		if err != nil {
+			return nil // The next turn repeats the request.
+		}
+		if hasPolicy {
+			notices = "the cluster has NetworkPolicy objects, but nothing enforces them; set the chart's value " +
+				"networkPolicy.enabled, or networkPolicy.externalEnforcer if another program enforces them\n"
+		}
+	}
+	return nodefs.UpdateFile(api.GetAgentNoticesPath(a.options.runtimeDirectory), []byte(notices), 0o644)
 }
 
 // restoreObjects fills an emptied ConfigMap or Secret again, and returns errRestart if another cluster is recorded.
@@ -71,7 +91,7 @@ func (a *agent) restoreObjects(ctx context.Context, status api.Status) error {
 	if err == nil && candidate != "" && a.keys.isSecretEmptied() {
 		_, err = a.keys.initializeSecret(ctx, a.keys.file.Contents)
 	}
-	a.logWarning(err)
+	a.LogWarning(err)
 	return nil
 }
 
@@ -84,13 +104,14 @@ func (a *agent) followNodeAddress(ctx context.Context) error {
 		for _, entry := range self.Status.Addresses {
 			address, _ := netip.ParseAddr(entry.Address)
 			if entry.Type == kind && address.BitLen() == previous.BitLen() && !hostnetwork.HasLostAddress(address) {
-				a.logger.Warn("the node's address has changed", "previous", previous, "address", address)
+				a.Logger.Warn("the node's address has changed", "previous", previous, "address", address)
 				a.options.hostIP = address
 				return errRestart
 			}
 		}
 	}
-	a.logWarning(errors.Join(fmt.Errorf("the node has lost its address %s; waiting for its Node to list another", previous), err))
+	cause := fmt.Errorf("the node has lost its address %s; waiting for its Node to list another", previous)
+	a.LogWarning(errors.Join(cause, err))
 	return nil
 }
 
@@ -107,7 +128,7 @@ func (a *agent) refreshAfterFailure(ctx context.Context) {
 			ctx, cancel = context.WithTimeout(ctx, shortRequestTimeout)
 			defer cancel()
 		}
-		a.logWarning(a.backoff.RunIfDue(func() error { return a.record.synchronizeID(ctx, "") }))
+		a.LogWarning(a.backoff.RunIfDue(func() error { return a.record.synchronizeID(ctx, "") }))
 		a.settings.ClusterID = a.record.selectClusterID(a.settings.ClusterID)
 	}
 }

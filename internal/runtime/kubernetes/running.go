@@ -69,7 +69,7 @@ func (a *agent) stopDaemon() {
 // runDaemon is stateRunning. It runs one process of the daemon, until that exits or must stop.
 func (a *agent) runDaemon(ctx context.Context) (state, error) {
 	// A full runtime directory must not prevent the start. An agent that was killed has left its marker.
-	a.logWarning(errors.Join(a.mounts.RecordDataDisk(a.options.getDataDiskPath()), a.pod.SetFallbackMarker(false)))
+	a.LogWarning(errors.Join(a.mounts.RecordDataDisk(a.options.getDataDiskPath()), a.pod.SetFallbackMarker(false)))
 	a.withdrawForeignNode()
 	a.keys.copyMountedKeys()
 	startTime := time.Now()
@@ -121,7 +121,7 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 	if err != nil {
 		// A daemon that is starting leaves the readiness as it was.
 		if time.Since(running.AnswerTime) > rollout.UpgradeTimeout {
-			a.logWarning(a.setReadiness(false))
+			a.LogWarning(a.setReadiness(false))
 		}
 		if time.Since(running.AnswerTime) > supervisor.LivenessTimeout {
 			return fmt.Errorf("no answer for %s: %w", supervisor.LivenessTimeout, err)
@@ -156,21 +156,22 @@ func (a *agent) updateNode(running *daemon, status api.Status, canServe bool) {
 	err = errors.Join(err, a.disableOverridingConfigs())
 	isReady := canServe && err == nil && !a.pod.IsWithinMinReady()
 	if isReady {
-		saveErr = errors.Join(saveErr, a.pod.RecordReadiness(a.options.formatEnvironment(a.settings), a.keys.keys, status))
+		environment := a.options.formatEnvironment(a.settings)
+		saveErr = errors.Join(saveErr, a.pod.RecordReadiness(environment, a.keys.keys, status))
 	}
-	// Each failure names another temporary file, so logWarning would not recognize a repetition.
+	// Each failure names another temporary file, so LogWarning would not recognize a repetition.
 	if !running.hasSaveError {
-		a.logWarning(saveErr)
+		a.LogWarning(saveErr)
 	}
 	running.hasSaveError = saveErr != nil
-	a.logWarning(errors.Join(err, a.setReadiness(isReady)))
+	a.LogWarning(errors.Join(err, a.setReadiness(isReady)))
 }
 
 // handleDaemonFailure returns the state after a failure. If that came early, a previous pod gets the lock back.
 func (a *agent) handleDaemonFailure(ctx context.Context, cause error, uptime time.Duration) state {
 	a.pod.PreviousStatus = api.Status{}
-	a.logger.Error("the daemon has failed", "error", cause)
-	a.logWarning(a.setReadiness(false))
+	a.Logger.Error("the daemon has failed", "error", cause)
+	a.LogWarning(a.setReadiness(false))
 	defer a.refreshAfterFailure(ctx)
 	if uptime > supervisor.LivenessTimeout && !a.pod.IsWithinMinReady() {
 		return stateHolding

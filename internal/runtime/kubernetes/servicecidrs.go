@@ -19,7 +19,7 @@ func (a *agent) serveServiceCIDRs(ctx context.Context) (stop func()) {
 	_ = os.Remove(path) // Listen reports a socket that remains.
 	listener, err := net.Listen("unix", path)
 	if err != nil {
-		a.logWarning(err)
+		a.LogWarning(err)
 		return func() {}
 	}
 	go func() {

@@ -93,7 +93,7 @@ func (l *siteLabel) requestIfUnknown(ctx context.Context) {
 	}
 }
 
-// sendRequest reads the Node in the background, because a daemon that has its state must restart without the API server.
+// sendRequest reads the Node in the background, because a daemon with a state must restart without the API server.
 func (l *siteLabel) sendRequest(ctx context.Context) (isSent bool) {
 	if l.options.site != "" || l.replies != nil || time.Now().Before(l.retryTime) {
 		return false
@@ -121,7 +121,7 @@ func (l *siteLabel) receiveReply(timeout time.Duration, savedSite string) {
 		if reply.err == nil {
 			reply.err = l.applyNode(reply.self, savedSite)
 		}
-		l.logWarning(reply.err)
+		l.LogWarning(reply.err)
 		l.retryTime = time.Now().Add(l.backoff.DrawDelay())
 	case <-time.After(timeout):
 	}

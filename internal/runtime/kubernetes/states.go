@@ -72,7 +72,7 @@ func (a *agent) runStates(ctx context.Context) error {
 	current, logged := stateLoadingSettings, state("")
 	for {
 		if current != logged && current != stateHolding {
-			a.logger.Info("the agent has a new state", "state", current)
+			a.Logger.Info("the agent has a new state", "state", current)
 			logged = current
 		}
 		next, err := stateRules[current].run(a, ctx)

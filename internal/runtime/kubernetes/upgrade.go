@@ -81,7 +81,7 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 // yieldToSuccessor is stateYielded. A ready pod stays ready, or else the DaemonSet controller would delete it and
 // continue the rollout. A pod that was never ready retries its upgrade, since its predecessor may have taken the lock.
 func (a *agent) yieldToSuccessor(ctx context.Context) (state, error) {
-	a.logger.Info("another pod or command has taken over")
+	a.Logger.Info("another pod or command has taken over")
 	for answerTime := time.Now(); !a.lock.Yield(ctx, supervisor.CheckInterval) && ctx.Err() == nil; {
 		switch _, err := supervisor.GetStatus(ctx, a.client); {
 		case err == nil && !a.pod.HasBeenReady:
@@ -91,7 +91,8 @@ func (a *agent) yieldToSuccessor(ctx context.Context) (state, error) {
 			answerTime = time.Now()
 		case time.Since(answerTime) > successorTimeout:
 			if err := a.lock.TakeOver(ctx, supervisor.CheckInterval); err == nil {
-				a.logger.Warn("this pod has taken the node back, because no daemon answered", "timeout", successorTimeout.String())
+				a.Logger.Warn("this pod has taken the node back, because no daemon answered",
+					"timeout", successorTimeout.String())
 				return stateHolding, nil
 			}
 		}
@@ -158,15 +159,15 @@ func (a *agent) tryStartFallback(ctx context.Context, revision *rollout.Revision
 	if !a.lock.TryAcquire() {
 		return
 	}
-	a.logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
+	a.Logger.Warn("no previous pod runs, so this one runs the daemon with the previous settings")
 	directory := cmp.Or(a.options.commandDirectory, a.options.executableDirectory)
 	if err := a.startDaemon(ctx, directory, revision.FormatEnvironment()); err != nil {
-		a.logWarning(err)
+		a.LogWarning(err)
 		a.lock.Release()
 		supervisor.SleepFor(ctx, restartDelay)
 		return
 	}
-	a.logWarning(a.pod.SetFallbackMarker(true))
+	a.LogWarning(a.pod.SetFallbackMarker(true))
 	a.pod.ProvidesFallback.Store(true)
 }
 
@@ -193,7 +194,7 @@ func (a *agent) checkFallback(ctx context.Context, running *daemon, status api.S
 func (a *agent) stopFallback() {
 	if a.daemon.Load() != nil {
 		a.stopDaemon()
-		a.logWarning(a.pod.SetFallbackMarker(false))
+		a.LogWarning(a.pod.SetFallbackMarker(false))
 		a.lock.Release()
 	}
 }

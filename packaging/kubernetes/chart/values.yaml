@@ -21,10 +21,50 @@ staticAddresses: {}
 siteLabel: topology.kubernetes.io/zone
 site: ""
 
-# "all" routes between the nodes of one layer-2 network. Use "own" with a routing daemon.
-installRoutes: all
+routing:
+  # How packets reach the pods of other nodes:
+  #   auto    directly on a shared layer-2 network, and otherwise through VXLAN
+  #   direct  always directly, so all nodes need one layer-2 network
+  #   vxlan   always through VXLAN, as in a cloud that drops packets with the pods' addresses
+  #   bgp     through your routers, which learn the routes from bgp.peers
+  # The default is auto, but a release that has direct keeps it.
+  mode: ""
+  # The UDP port of VXLAN.
+  vxlanPort: 6790
+  # Lets nodes in the modes direct and bgp receive VXLAN, while you switch to or from a mode that sends it.
+  acceptVXLAN: false
+  bgp:
+    # BIRD runs on every node if this lists a router. address is an IP address on a link of the node, or ipv4-gateway
+    # or ipv6-gateway for each gateway of its default routes. A session carries the routes of its address's family.
+    #   - {address: ipv4-gateway, asn: 65000}
+    #   - {address: 192.0.2.1, asn: 65010, localASN: 65011, nodeSelector: {rack: a1}}
+    peers: []
+    localASN: 64512
+    # The Secret whose key "password" authenticates every session with TCP MD5.
+    passwordSecret: ""
+    # How long a silent router counts as alive.
+    holdTimeSeconds: 30
+    # How many nodes restart BIRD at once, and so lose their routes if the new values are wrong.
+    maxUnavailable: 1
+    # The default is Ringlet's image with the tag suffix "-bgp".
+    image: ""
+    resources:
+      requests: {cpu: 50m, memory: 64Mi}
+# The daemon's install-routes, instead of routing.mode: "own" if you run your own routing daemon, or "none".
+installRoutes: ""
 # Gives connections that leave the pods' addresses the node's source address.
 masquerade: true
+
+networkPolicy:
+  # Runs kube-router on every node, with only its firewall. Otherwise NetworkPolicy objects have no effect.
+  enabled: false
+  # Another program enforces the policies, so `ringlet status` shows no notice about them.
+  externalEnforcer: false
+  image: docker.io/cloudnativelabs/kube-router:v2.10.0
+  # Further flags of kube-router.
+  extraArgs: []
+  resources:
+    requests: {cpu: 50m, memory: 128Mi}
 
 # To join a Ringlet cluster that exists elsewhere, set its ID and some of its hosts, as HOST:PORT.
 clusterID: ""
@@ -47,10 +87,9 @@ cni:
   configDirectory: /etc/cni/net.d
   # An empty name writes no network configuration.
   configFile: 10-ringlet.conflist
-  # The pods' MTU. 0 selects that of the node's uplink.
+  # The pods' MTU. 0 selects that of the node's uplink, less the header of VXLAN in the modes that use it.
   mtu: 0
-  # The chart adds mtu and staticAddresses to Ringlet's plugins. ringlet-veth calls portmap, which
-  # must be in pluginDirectory, only for a pod with a hostPort. Each further plugin delays every start.
+  # The chart adds mtu and staticAddresses to Ringlet's plugins. Each further plugin delays every start.
   config:
     cniVersion: 1.0.0
     name: pods

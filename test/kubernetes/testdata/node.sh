@@ -1,13 +1,13 @@
 #!/bin/sh
-# Usage: node.sh ADDRESS LABELS PLUGIN_DIRECTORY
+# Usage: node.sh ADDRESS LABELS PLUGIN_DIRECTORY IPV6_PREFIX
 # Starts a Kubernetes node without a pod network. It sets no resource limits, since its cgroup has no controllers.
 set -eu
 ip address add "$1/24" dev eth0
-ipv6_address=2001:db8::${1##*.}
+ipv6_address=$4${1##*.}
 ip address add "$ipv6_address/64" dev eth0 nodad
 ip link set eth0 up
-ip route add default via 192.0.2.1
-ip route add default via 2001:db8::1
+ip route add default via "${1%.*}.1"
+ip route add default via "${4}1"
 cp "$3/loopback" "$3/ptp" "$3/portmap" /opt/cni/bin
 
 cat >/etc/containerd/config.toml <<END

@@ -48,7 +48,6 @@ func (c Config) ListPluginCalls(runtime string) (ownCalls, otherCalls []PluginCa
 		var fields struct {
 			Type, CNIVersion string
 			IPAM             struct{ Type string }
-			Capabilities     map[string]bool
 		}
 		if err := json.Unmarshal(entry, &fields); err != nil {
 			return nil, nil, fmt.Errorf("cni.config: %w", err)
@@ -60,10 +59,6 @@ func (c Config) ListPluginCalls(runtime string) (ownCalls, otherCalls []PluginCa
 		calls := []PluginCall{{fields.Type, fields.CNIVersion, entry, false}}
 		if fields.IPAM.Type != "" {
 			calls = append(calls, PluginCall{fields.IPAM.Type, fields.CNIVersion, entry, true})
-		}
-		if fields.Type == "ringlet-veth" && fields.Capabilities["portMappings"] {
-			// ringlet-veth never calls portmap with a later version.
-			calls = append(calls, PluginCall{"portmap", min(fields.CNIVersion, "1.0.0"), entry, true})
 		}
 		for _, call := range calls {
 			if slices.Contains(PluginNames, call.Executable) {
@@ -78,7 +73,9 @@ func (c Config) ListPluginCalls(runtime string) (ownCalls, otherCalls []PluginCa
 
 // CheckNodePlugins returns an error if the mount at pluginDirectory lacks a plugin that c needs beside PluginNames,
 // or that plugin refuses its cniVersion or its configuration.
-func (c Config) CheckNodePlugins(ctx context.Context, runtime string, mounts *nodefs.Mounts, pluginDirectory string) error {
+func (c Config) CheckNodePlugins(
+	ctx context.Context, runtime string, mounts *nodefs.Mounts, pluginDirectory string,
+) error {
 	_, calls, err := c.ListPluginCalls(runtime)
 	directory, runOnNode := mounts.Locate(pluginDirectory)
 	for _, call := range calls {

@@ -82,9 +82,8 @@ func TestOutdatedCRIOKeepsItsInstalledCNIVersion(t *testing.T) {
 func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
 	for plugins, expected := range map[string]string{
 		``: "one or more objects", `null`: "one or more objects", `{"type": 1}`: "cannot unmarshal",
-		`{"type": "ringlet-veth", "ipam": {"type": "dhcp"}}`:               `"dhcp"`,
-		`{"type": "ringlet-veth", "capabilities": {"portMappings": true}}`: `"portmap"`,
-		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:                  `"bandwidth"`,
+		`{"type": "ringlet-veth", "ipam": {"type": "dhcp"}}`: `"dhcp"`,
+		`{"type": "ringlet-veth"}, {"type": "bandwidth"}`:    `"bandwidth"`,
 	} {
 		values := Config{Path: "10-pods.conflist", Contents: `{"plugins": [` + plugins + "]}"}
 		require.ErrorContains(t, values.CheckNodePlugins(t.Context(), "", &nodefs.Mounts{}, t.TempDir()), expected)

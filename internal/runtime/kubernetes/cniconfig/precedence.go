@@ -61,7 +61,8 @@ func (c Config) DisableOverridingFiles() (disabledNames []string, _ error) {
 			}
 		case delegatesPattern.Match(contents):
 			problems = append(problems, fmt.Errorf("the network configuration %s takes precedence, and delegates "+
-				"to another allocator; restart its plugin's pod, or make %s its default network", name, filepath.Base(c.Path)))
+				"to another allocator; restart its plugin's pod, or make %s its default network",
+				name, filepath.Base(c.Path)))
 		}
 	}
 	return disabledNames, errors.Join(problems...)

@@ -48,7 +48,8 @@ func (c Config) CheckRuntimeSupport(runtime string) error {
 		isLatest && isContainerd && !hasLatestCNI,
 		// A vendor may have added the version, so a node that has it already keeps it.
 		isLatest && isOutdatedCRIO(runtime) && nodefs.LoadJSON[versionField](c.Path) != fields:
-		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0", runtime, fields.CNIVersion)
+		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0",
+			runtime, fields.CNIVersion)
 	}
 	return nil
 }

@@ -45,7 +45,8 @@ type Endpoint struct {
 // ListEndpoints returns the Ringlet pods in one EndpointSlice of their Service, which has up to 100, and the token of
 // the next slice, or "". A list of the pods themselves would read every pod of the namespace from etcd.
 func (c *Client) ListEndpoints(ctx context.Context, token string) (endpoints []Endpoint, nextToken string, _ error) {
-	query := url.Values{"labelSelector": {"kubernetes.io/service-name=ringlet-peers"}, "limit": {"1"}, "continue": {token}}
+	const selector = "kubernetes.io/service-name=ringlet-peers"
+	query := url.Values{"labelSelector": {selector}, "limit": {"1"}, "continue": {token}}
 	path := c.formatPath("/apis/discovery.k8s.io/v1", "endpointslices?"+query.Encode())
 	page, err := getObject[list[struct{ Endpoints []Endpoint }]](ctx, c, path)
 	for _, slice := range page.Items {
@@ -54,12 +55,12 @@ func (c *Client) ListEndpoints(ctx context.Context, token string) (endpoints []E
 	return endpoints, page.Metadata.Continue, err
 }
 
-// CountSelectedNodes returns the number of nodes that should run a Ringlet pod, or 0 while that is unknown.
-func (c *Client) CountSelectedNodes(ctx context.Context) (int, error) {
+// CountSelectedNodes returns the number of nodes that should run a pod of a DaemonSet, or 0 while that is unknown.
+func (c *Client) CountSelectedNodes(ctx context.Context, daemonSetName string) (int, error) {
 	type daemonSet struct {
 		Status struct{ DesiredNumberScheduled int }
 	}
-	installed, err := getObject[daemonSet](ctx, c, c.formatPath("/apis/apps/v1", "daemonsets/ringlet"))
+	installed, err := getObject[daemonSet](ctx, c, c.formatPath("/apis/apps/v1", "daemonsets/"+daemonSetName))
 	return installed.Status.DesiredNumberScheduled, err
 }
 
@@ -78,6 +79,12 @@ func (c *Client) ListServiceCIDRs(ctx context.Context) (cidrs []string, _ error)
 		cidrs = append(cidrs, item.Spec.CIDRs...)
 	}
 	return cidrs, err
+}
+
+// HasNetworkPolicy reports whether any namespace has a NetworkPolicy.
+func (c *Client) HasNetworkPolicy(ctx context.Context) (bool, error) {
+	page, err := getObject[list[struct{}]](ctx, c, "/apis/networking.k8s.io/v1/networkpolicies?limit=1")
+	return len(page.Items) > 0, err
 }
 
 // DataObject is a ConfigMap or a Secret. Its resource is "configmaps/NAME" or "secrets/NAME".
@@ -104,14 +111,17 @@ func (c *Client) InitializeField(ctx context.Context, resource, field, candidate
 	// The API server refuses a patch whose resourceVersion is not the current one.
 	current.Data = map[string]string{field: candidate}
 	path := c.formatPath("/api/v1", resource)
-	if err := c.sendRequest(ctx, http.MethodPatch, path, "application/merge-patch+json", current, &current); err != nil {
+	err = c.sendRequest(ctx, http.MethodPatch, path, "application/merge-patch+json", current, &current)
+	if err != nil {
 		return "", err
 	}
 	return candidate, nil
 }
 
 // ApplyConfigMap creates or overwrites a ConfigMap, which Kubernetes deletes with the given Secret.
-func (c *Client) ApplyConfigMap(ctx context.Context, name string, data map[string]string, secretName, secretUID string) error {
+func (c *Client) ApplyConfigMap(
+	ctx context.Context, name string, data map[string]string, secretName, secretUID string,
+) error {
 	owner := map[string]string{"apiVersion": "v1", "kind": "Secret", "name": secretName, "uid": secretUID}
 	manifest := map[string]any{
 		"apiVersion": "v1", "kind": "ConfigMap", "data": data,

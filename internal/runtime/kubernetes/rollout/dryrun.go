@@ -112,13 +112,14 @@ func (r DryRun) foundCluster(ctx context.Context, daemon *supervisor.Process) er
 		}
 	}
 	isIPv6 := func(prefix netip.Prefix) bool { return prefix.Addr().Is6() }
-	if (r.RunningStatus.State == "" || slices.ContainsFunc(r.RunningStatus.AddedCIDRs, isIPv6)) && sysctl.IsIPv6Enabled() {
+	mayHaveIPv6 := r.RunningStatus.State == "" || slices.ContainsFunc(r.RunningStatus.AddedCIDRs, isIPv6)
+	if mayHaveIPv6 && sysctl.IsIPv6Enabled() {
 		return supervisor.RunToCompletion(r.NewRingletCommand(ctx, "block", "enable-ipv6", dryRunIPv6Prefix))
 	}
 	return nil
 }
 
-// copyResolvConf copies the node's file resolvConf, which the pod lacks, to copyPath, and returns config with that path.
+// copyResolvConf copies the node's resolvConf, which the pod lacks, to copyPath, and returns config with that path.
 func (r DryRun) copyResolvConf(config []byte, copyPath string) ([]byte, error) {
 	var fields struct {
 		ResolvConf string

@@ -76,7 +76,7 @@ func (p *Pod) WaitForSuccessor(ctx context.Context, isRunningDaemon func() bool)
 		isStablyReady := readiness.measureDuration(found.hasReadyPod) >= stableReadinessDuration
 		// An uninstallation removes the ServiceAccount.
 		isUninstalled := denial.measureDuration(errors.Is(err, kubeapi.ErrNotPermitted)) >= denialTimeout
-		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which never requests it.
+		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which only waits.
 		if isUninstalled || isStablyReady || (found.hasReadyPod && !isRunningDaemon()) || found.hasGracePeriodEnded {
 			return
 		}

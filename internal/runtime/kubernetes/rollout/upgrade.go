@@ -38,7 +38,7 @@ type Pod struct {
 	ProvidesFallback atomic.Bool
 	// RetryDelay follows the last failed attempt to replace another pod. It is 0 before the first.
 	RetryDelay time.Duration
-	// PreviousStatus is that of the daemon that this pod has stopped, until its own works as well. Otherwise it is zero.
+	// PreviousStatus is that of the daemon that this pod has stopped, until its own works as well, or zero.
 	PreviousStatus api.Status
 	// readyTime is when MinReadyDuration ends.
 	readyTime time.Time
@@ -62,9 +62,11 @@ func findRegression(previous, current api.Status) error {
 	case previous.State != "" && current.State == "":
 		return errors.New("the daemon does not answer")
 	case supervisor.IsServing(previous) && !supervisor.IsServing(current):
-		return fmt.Errorf("the previous daemon served, but this one does not: %s %s", current.Explanation, current.StorageError)
+		return fmt.Errorf("the previous daemon served, but this one does not: %s %s",
+			current.Explanation, current.StorageError)
 	case hadPeer && current.NeighborCount == 0:
-		return errors.New("the previous daemon reached its peers, but this one reaches none; check keySecret and peerPort")
+		return errors.New("the previous daemon reached its peers, but this one reaches none; " +
+			"check keySecret and peerPort")
 	case hadPeer && previous.Endpoint != current.Endpoint && current.Counters["overlay.dials_received"] == 0:
 		return fmt.Errorf("no peer has reached the new endpoint %s; check peerPort and the firewall", current.Endpoint)
 	}

@@ -16,13 +16,7 @@
     {{- fail (printf "resources.limits.memory is %v, which is too little for the pod to start; use a unit such as Mi, since m means a thousandth of a byte" .) }}
   {{- end }}
 {{- end }}
-{{- /* A null removes a key. Helm keeps it unless values.yaml has that key, and Kubernetes would read it as an empty label. */ -}}
-{{- $selector := dict }}
-{{- range $name, $value := .Values.nodeSelector }}
-  {{- if not (kindIs "invalid" $value) }}
-    {{- $_ := set $selector $name $value }}
-  {{- end }}
-{{- end }}
+{{- $selector := include "ringlet.nodeSelector" . | fromJson }}
 {{- /* The controller deletes the pods of unselected nodes at once, so no rollout could halt. */ -}}
 {{- with lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet" }}
   {{- if and $selector .status.currentNumberScheduled (ne (toJson $selector) (toJson .spec.template.spec.nodeSelector)) }}
@@ -60,16 +54,11 @@ spec:
       labels: {app.kubernetes.io/name: ringlet}
     spec:
       serviceAccountName: ringlet
-      priorityClassName: system-node-critical
-      hostNetwork: true
+      {{- include "ringlet.nodePodSpec" . | nindent 6 }}
       # hostPID and privileged let the daemon find the addresses in the pods' network namespaces.
       hostPID: true
       # A deleted pod keeps serving while its successor is unready. Otherwise it stops within seconds.
       terminationGracePeriodSeconds: 2592000
-      enableServiceLinks: false
-      imagePullSecrets: {{ toJson .Values.image.pullSecrets }}
-      nodeSelector: {{ toJson $selector }}
-      tolerations: {{ toJson .Values.tolerations }}
       containers:
         - name: ringlet
           image: {{ include "ringlet.image" . | quote }}
@@ -88,6 +77,7 @@ spec:
             - --cluster-id={{ .Values.clusterID }}
             - --import={{ .Values.import }}
             - --allow-routed={{ .Values.allowRouted | default false }}
+            - --policy-enforcer={{ or (.Values.networkPolicy).enabled (.Values.networkPolicy).externalEnforcer false }}
             - --generate-key={{ .Values.keySecret.create }}
             - {{ print "--key-secret=" .Values.keySecret.name | quote }}
             - {{ print "--site=" .Values.site | quote }}
@@ -113,8 +103,8 @@ spec:
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
             - {name: API_SERVER_URL, value: {{ quote .Values.apiServer }}}
-            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "install-routes" .Values.installRoutes "masquerade" (dig "masquerade" true .Values.AsMap) "log-format" "json" "fence-hook" "/bin/kubernetes-fence-hook.sh" }}
-            {{- range $name, $value := mergeOverwrite $settings .Values.settings }}
+            {{- $settings := dict "cidr" .Values.cidr "gateway" .Values.gateway "exclude" .Values.exclude "masquerade" (dig "masquerade" true .Values.AsMap) "log-format" "json" "fence-hook" "/bin/kubernetes-fence-hook.sh" }}
+            {{- range $name, $value := mergeOverwrite $settings (include "ringlet.routingSettings" . | fromJson) .Values.settings }}
             - {name: RINGLET_{{ $name | replace "-" "_" | upper }}, value: {{ join "," $value | quote }}}
             {{- end }}
           securityContext: {privileged: true}

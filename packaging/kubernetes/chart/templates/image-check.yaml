@@ -17,7 +17,11 @@ can run the previous daemon. So an upgrade first tries a new image or larger res
       {{- $needsMore = true }}
     {{- end }}
   {{- end }}
-  {{- if and $installed (or $needsMore (ne $image $container.image)) }}
+  {{- $hasNewBGPImage := false }}
+  {{- range dig "spec" "template" "spec" "containers" list (lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet-bgp") }}
+    {{- $hasNewBGPImage = and (($.Values.routing).bgp).peers (ne .image (include "ringlet.bgpImage" $)) }}
+  {{- end }}
+  {{- if and $installed (or $needsMore $hasNewBGPImage (ne $image $container.image)) }}
     {{- $readyNodes := list }}
     {{- $unreadyNodes := dict }}
     {{- range (lookup "discovery.k8s.io/v1" "EndpointSlice" .Release.Namespace "").items }}
@@ -66,4 +70,11 @@ spec:
       imagePullPolicy: IfNotPresent
       command: [ringlet-kubernetes, --help]
       resources: {{ toJson $resources }}
+    {{- if ((.Values.routing).bgp).peers }}
+    - name: bird
+      image: {{ include "ringlet.bgpImage" . | quote }}
+      imagePullPolicy: IfNotPresent
+      command: [bird, --version]
+      resources: {{ toJson (.Values.routing.bgp.resources | default dict) }}
+    {{- end }}
 {{- end }}

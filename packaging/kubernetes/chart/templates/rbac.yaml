@@ -37,17 +37,8 @@ kind: ClusterRole
 metadata: {name: ringlet-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
-  - {apiGroups: [networking.k8s.io], resources: [servicecidrs], verbs: [list]}
+  - {apiGroups: [networking.k8s.io], resources: [servicecidrs, networkpolicies], verbs: [list]}
 {{- range list "Role" "ClusterRole" }}
 ---
-apiVersion: rbac.authorization.k8s.io/v1
-kind: {{ . }}Binding
-metadata:
-  name: ringlet-{{ $.Release.Namespace }}
-  {{- if eq . "Role" }}
-  namespace: {{ $.Release.Namespace }}
-  {{- end }}
-roleRef: {apiGroup: rbac.authorization.k8s.io, kind: {{ . }}, name: ringlet-{{ $.Release.Namespace }}}
-subjects:
-  - {kind: ServiceAccount, name: ringlet, namespace: {{ $.Release.Namespace }}}
+{{ include "ringlet.binding" (dict "kind" . "account" "ringlet" "namespace" $.Release.Namespace) }}
 {{- end }}

@@ -1,0 +1,78 @@
+// Package bird talks to the control socket of the routing daemon BIRD.
+package bird
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// commandTimeout exceeds the time for which BIRD scans a large kernel table without answering.
+const commandTimeout = 10 * time.Second
+
+// codePattern matches the start of a reply's line. A space after the code marks the last line.
+var codePattern = regexp.MustCompile(`^[0-9]{4}[- ]`)
+
+// Session is one protocol of the type BGP.
+type Session struct {
+	Name          string
+	IsEstablished bool
+	// Detail is the session's state and last error, such as "Active Socket: Connection refused".
+	Detail string
+}
+
+// RunCommand returns the lines of the reply, without their codes.
+func RunCommand(socketPath, command string) ([]string, error) {
+	connection, err := net.DialTimeout("unix", socketPath, commandTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	lines := bufio.NewScanner(connection)
+	deadlineErr := connection.SetDeadline(time.Now().Add(commandTimeout))
+	_, greetingErr := readReply(lines)
+	_, writeErr := fmt.Fprintln(connection, command)
+	if err := cmp.Or(deadlineErr, greetingErr, writeErr); err != nil {
+		return nil, err
+	}
+	return readReply(lines)
+}
+
+func readReply(lines *bufio.Scanner) (reply []string, _ error) {
+	for lines.Scan() {
+		code := codePattern.FindString(lines.Text())
+		reply = append(reply, strings.TrimSpace(lines.Text()[len(code):]))
+		if !strings.HasSuffix(code, " ") {
+			continue
+		}
+		// The codes from 8000 up are errors.
+		if code >= "8" {
+			return nil, errors.New(reply[len(reply)-1])
+		}
+		return reply, nil
+	}
+	return nil, cmp.Or(lines.Err(), io.ErrUnexpectedEOF)
+}
+
+// ListSessions returns the configured BGP sessions.
+func ListSessions(socketPath string) ([]Session, error) {
+	reply, err := RunCommand(socketPath, "show protocols")
+	return parseSessions(reply), err
+}
+
+func parseSessions(reply []string) (sessions []Session) {
+	for _, line := range reply {
+		// The columns are Name, Proto, Table, State, Since and Info.
+		if fields := strings.Fields(line); len(fields) >= 5 && fields[1] == "BGP" {
+			detail := cmp.Or(strings.Join(fields[5:], " "), fields[3])
+			sessions = append(sessions, Session{Name: fields[0], IsEstablished: fields[3] == "up", Detail: detail})
+		}
+	}
+	return sessions
+}

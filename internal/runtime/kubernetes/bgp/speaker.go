@@ -1,0 +1,158 @@
+// Package bgp runs BIRD in the chart's pod ringlet-bgp, with a configuration that it generates from the chart's values
+// and the node's labels, gateways and blocks. BIRD announces the CIDRs that the daemon keeps in a kernel table.
+package bgp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"ringlet/internal/api/client"
+	"ringlet/internal/platform/bird"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/nodefs"
+	"ringlet/internal/runtime/kubernetes/supervisor"
+)
+
+const (
+	// labelInterval separates the requests for the Node.
+	labelInterval = time.Minute
+	// gatewayInterval is long, because the kernel lists default routes only with its whole table.
+	gatewayInterval = 15 * time.Second
+)
+
+// Speaker configures and supervises one BIRD.
+type Speaker struct {
+	Values   Values
+	NodeName string
+	HostIP   netip.Addr
+	// PasswordFile is the mounted Secret, or "".
+	PasswordFile string
+	// RuntimeDirectory is the daemon's. PrivateDirectory holds the configuration and the readiness marker.
+	RuntimeDirectory, PrivateDirectory string
+	Server                             *kubeapi.Client
+	DaemonClient                       *client.Client
+	supervisor.WarningLog
+
+	facts                  nodeFacts
+	labelTime, gatewayTime time.Time
+	// appliedConfig is the configuration with which BIRD runs.
+	appliedConfig string
+}
+
+func (s *Speaker) getSocketPath() string { return filepath.Join(s.RuntimeDirectory, "bird.ctl") }
+
+// getFactsPath names the node's copy of the facts. It exists if BIRD has run since the node's boot.
+func (s *Speaker) getFactsPath() string { return filepath.Join(s.RuntimeDirectory, "bgp.json") }
+
+func (s *Speaker) getConfigPath() string { return filepath.Join(s.PrivateDirectory, "bird.conf") }
+
+// Run returns nil after ctx has ended. After an error the kubelet restarts the container, and the routes stay.
+func (s *Speaker) Run(ctx context.Context) error {
+	arguments := []string{"-f", "-c", s.getConfigPath(), "-s", s.getSocketPath()}
+	if nodefs.HasMarker(s.getFactsPath()) {
+		arguments = append(arguments, "-R") // BIRD recovers from a graceful restart.
+	}
+	s.facts = nodefs.LoadJSON[nodeFacts](s.getFactsPath())
+	config, err := s.writeConfig(ctx)
+	if err != nil {
+		return err
+	}
+	s.appliedConfig = config
+	process, err := supervisor.StartProcess(exec.Command("bird", arguments...))
+	if err != nil {
+		return err
+	}
+	// BIRD withdraws its routes at SIGTERM. After SIGKILL, the routers and the kernel keep them for a graceful restart.
+	defer func() {
+		_ = process.Kill()
+		<-process.Exited
+	}()
+	for {
+		select {
+		case <-process.Exited:
+			return errors.Join(errors.New("BIRD has exited"), process.Err)
+		case <-ctx.Done():
+			return s.withdrawIfRemoved(context.WithoutCancel(ctx), process)
+		case <-time.After(supervisor.CheckInterval):
+		}
+		sessions, err := bird.ListSessions(s.getSocketPath())
+		if err != nil {
+			return fmt.Errorf("BIRD does not answer: %w", err)
+		}
+		// One dead uplink must not halt a rollout, but values with which no session works must.
+		isEstablished := func(session bird.Session) bool { return session.IsEstablished }
+		isReady := len(sessions) == 0 || slices.ContainsFunc(sessions, isEstablished)
+		err = nodefs.SetMarker(filepath.Join(s.PrivateDirectory, "ready"), isReady)
+		s.LogWarning(errors.Join(err, s.reconfigure(ctx)))
+	}
+}
+
+// withdrawIfRemoved removes BIRD's routes if no pod will follow this one. They would otherwise stay in the kernel.
+func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Process) error {
+	_, err := s.Server.CountSelectedNodes(ctx, "ringlet-bgp")
+	// Helm removes the DaemonSet together with its ServiceAccount.
+	if !errors.Is(err, kubeapi.ErrNotFound) && !errors.Is(err, kubeapi.ErrNotPermitted) {
+		return nil
+	}
+	process.Stop()
+	return os.RemoveAll(s.getFactsPath())
+}
+
+func (s *Speaker) reconfigure(ctx context.Context) error {
+	config, err := s.writeConfig(ctx)
+	if err != nil || config == s.appliedConfig {
+		return err
+	}
+	if _, err := bird.RunCommand(s.getSocketPath(), "configure"); err != nil {
+		return fmt.Errorf("reconfigure BIRD: %w", err)
+	}
+	s.appliedConfig = config
+	return nil
+}
+
+// writeConfig returns the configuration that it has written for the current facts.
+func (s *Speaker) writeConfig(ctx context.Context) (string, error) {
+	err := s.updateFacts(ctx)
+	if err != nil && s.facts.Labels == nil {
+		return "", fmt.Errorf("read the labels of the node: %w", err)
+	}
+	s.LogWarning(errors.Join(err, nodefs.SaveJSON(s.getFactsPath(), s.facts)))
+	var password []byte
+	if s.PasswordFile != "" {
+		if password, err = os.ReadFile(s.PasswordFile); err != nil {
+			return "", fmt.Errorf("read routing.bgp.passwordSecret: %w", err)
+		}
+	}
+	config, err := s.Values.formatConfig(s.facts, s.HostIP, string(password))
+	if err != nil {
+		return "", err
+	}
+	return config, nodefs.UpdateFile(s.getConfigPath(), []byte(config), 0o600)
+}
+
+// updateFacts keeps each fact whose source does not answer, so that BGP needs neither the API server nor the daemon.
+func (s *Speaker) updateFacts(ctx context.Context) (err error) {
+	if status, _ := supervisor.GetStatus(ctx, s.DaemonClient); status.ClusterID != "" {
+		s.facts.Blocks = append([]netip.Prefix{status.CIDR}, status.AddedCIDRs...)
+	}
+	if time.Since(s.labelTime) > labelInterval && s.Server.GetRetryDelay() == 0 {
+		var self kubeapi.Node
+		s.labelTime = time.Now()
+		if self, err = s.Server.GetNode(ctx, s.NodeName); err == nil {
+			s.facts.Labels = self.Metadata.Labels
+		}
+	}
+	if time.Since(s.gatewayTime) > gatewayInterval && slices.ContainsFunc(s.Values.Peers, Peer.isGateway) {
+		current, listErr := listGateways()
+		s.facts.Gateways, s.gatewayTime = mergeGateways(s.facts.Gateways, current), time.Now()
+		err = errors.Join(err, listErr)
+	}
+	return err
+}
