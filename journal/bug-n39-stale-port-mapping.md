@@ -28,4 +28,8 @@ The tests are `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow` an
 
 **Sixth fix.** That wait had no time limit. After the 30th failure, the plugin now deletes the container's listed rules itself, under the same lock and checks. That takes about 10 minutes, or 30 if `portmap` hangs. It is not the first choice, because only `portmap` knows the rules of its later releases. The tests are `TestListedMappingIsDeletedWithoutPortmapAfterItsLastFailure` and `TestPluginDeletesOnlyTheMappingsOfAGoneContainerWithoutPortmap`.
 
-**Still open.** While no attachment of a network has a record, the daemon knows neither the runtime's plugin directory nor its environment, so it cannot run `portmap`. Failing an ADD that cannot write the record would stop every start on a host with a full runtime directory. The expected failure is `TestPortMappingEndsWithoutARecord`. If the listing fails for 10 minutes too, the host cannot be told from one whose firewall programs never work. While `portmap` fails, a holder on the same host can get the address. Before Linux 5.14, a namespace with a reused path and inode cannot be told from the running container's.
+**What those left.** Without a record, the daemon knew neither the runtime's plugin directory nor its environment. It gave up on a firewall that could not be listed for 10 minutes, and a local holder got the address while `portmap` failed.
+
+**The fix at the cause** replaces all six. The daemon finds mappings by their address in the kernel, needs no record, and holds the address until they are gone: see [cleanup-queue.md](cleanup-queue.md) and [port-mappings.md](port-mappings.md). The tests are `TestNoMappingLeadsToTheNextHolderOfAnAddress`, for each of four kinds of rule, `TestAddressStaysOnItsHostWhileIPTablesFails` and `TestAddressStaysOnItsHostAfterARestart`. The tests of the records went with them.
+
+**Limits.** Rules that neither Ringlet nor `portmap` made are the operator's. So is a saved rule of `portmap` that a restore of the firewall brings back after its address has left the quarantine; it lasts until that address is next released, or is free at a start of the daemon. The limit of [N119](bug-n119-udp-flow.md) applies too.

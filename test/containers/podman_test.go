@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,24 @@ func TestPodmanNetworkReloadKeepsAStaticAddress(t *testing.T) {
 		require.Equal(t, "10.40.0.9", parseProbe(t, runCommand(t, "podman", "exec", id, "sh", "-c", probeScript)))
 		require.Equal(t, map[string]string{"cni/pods/" + id + "/eth0": "10.40.0.9"}, host.listAllocations())
 		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
+	})
+}
+
+func TestPodmanPublishesPortsThroughANetworkReload(t *testing.T) {
+	runIsolated(t, append(podmanPrograms, "nft"), func() {
+		configurePodman(t)
+		router := createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		host.writeNetwork("pods", vethNetwork)
+		id := runCommand(t, "podman", "run", "--detach", "--network", "pods", "--publish", "8080:8080", "--publish", "9001-9003:9001-9003/udp",
+			"--rootfs", rootFilesystem, "busybox", "httpd", "-f", "-p", "8080")
+		for range 2 {
+			waitUntil(t, "the port answers", func() bool { return canConnect(router, uplinkAddress, "8080") })
+			require.Len(t, strings.Split(listOwnMappings(t), "\n"), 4)
+			runCommand(t, "podman", "network", "reload", id)
+		}
+		runCommand(t, "podman", "rm", "--force", "--time", "0", id)
+		require.Empty(t, listOwnMappings(t))
 	})
 }
 

@@ -156,8 +156,7 @@ func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block
 	return len(f.byOffset), err
 }
 
-// DeleteAllFlows runs when the daemon stops. No daemon follows a leave, and one of an older release
-// would leave the files in place until they name the addresses of running containers.
+// DeleteAllFlows runs when the daemon stops. No daemon follows a leave.
 func (q *Queue) DeleteAllFlows() error {
 	f, local := &q.flows, q.local
 	// This spares the flows of each ID that has its address again.

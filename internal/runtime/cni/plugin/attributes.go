@@ -20,8 +20,7 @@ func (c *invocation) requestAllocation(request *addRequest) (*fastjson.Value, er
 	}
 	reply, err := c.callDaemon("PUT", formatAllocationPath(request.id), body.String())
 	if getErrorCode(err) == codeInvalidConfig {
-		// No start may fail for an attribute: a name can be unprintable, and during
-		// an upgrade the running daemon can be older than the plugin.
+		// No start may fail for an attribute, such as a name that is too long.
 		return c.callDaemon("PUT", formatAllocationPath(request.id), required.String())
 	}
 	return reply, err
