@@ -41,6 +41,7 @@ func (a *Allocator) ResumeDelays(delays []Delay) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, delay := range delays {
-		a.holds.ResumeReuseDelay(block.NewSet(delay.Spans...), a.loop.Now(), time.Duration(delay.RemainingSeconds)*time.Second)
+		remainingTime := time.Duration(delay.RemainingSeconds) * time.Second
+		a.holds.ResumeReuseDelay(block.NewSet(delay.Spans...), a.loop.Now(), remainingTime)
 	}
 }

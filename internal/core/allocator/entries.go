@@ -96,7 +96,8 @@ func encodeBoot(buffer []byte, boot Boot) []byte {
 }
 
 func encodeAttributes(buffer []byte, allocation *Allocation) []byte {
-	stored := storedAttributes{Attributes: allocation.Attributes, Boot: allocation.Boot, IsImported: allocation.Kind.IsImported()}
+	stored := storedAttributes{Attributes: allocation.Attributes, Boot: allocation.Boot}
+	stored.IsImported = allocation.Kind.IsImported()
 	stored.Name = strings.ToValidUTF8(stored.Name, string(utf8.RuneError))
 	if !utf8.ValidString(stored.Namespace.Path) {
 		stored.RawPath, stored.Namespace.Path = []byte(stored.Namespace.Path), ""

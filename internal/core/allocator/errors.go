@@ -30,7 +30,8 @@ var (
 	ErrGated = errors.New("it stays unused")
 
 	errUnscanned       = fmt.Errorf("%w: %w until the first complete namespace scan has ended", ErrNotReady, ErrGated)
-	errOnlyQuarantined = fmt.Errorf("%w, and has a released one, but %w while an interface may have it", ErrNoSpace, ErrGated)
+	errOnlyQuarantined = fmt.Errorf("%w, and has a released one, but %w while an interface may have it",
+		ErrNoSpace, ErrGated)
 )
 
 // explainHold returns the error of a named request for offset that a hold of reason refuses.
@@ -38,13 +39,14 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 	address := a.Plan().ToAddress(offset)
 	switch {
 	case reason == hold.Reserved:
-		return fmt.Errorf("%w: %s is %s", ErrReserved, address, describeReserved(address, a.Plan().FindEntry(offset).Block))
+		role := describeReserved(address, a.Plan().FindEntry(offset).Block)
+		return fmt.Errorf("%w: %s is %s", ErrReserved, address, role)
 	case reason == hold.Allocated:
 		return fmt.Errorf("%w: %q holds %s", ErrAddressInUse, a.byOffset[offset].ID, address)
 	case reason == hold.Shared:
 		reservation, _ := a.Plan().LookupReservation(offset)
-		return fmt.Errorf("%w: %s was found on an interface of a host, so no container gets it until the reservation of %s has ended",
-			ErrAddressInUse, address, reservation.Prefix)
+		return fmt.Errorf("%w: %s was found on an interface of a host, "+
+			"so no container gets it until the reservation of %s has ended", ErrAddressInUse, address, reservation.Prefix)
 	case reason == hold.ListedHolder:
 		return fmt.Errorf("%w: host %q has reported an allocation or an interface with %s",
 			ErrAddressInUse, a.listedHolders[offset], address)
@@ -56,9 +58,11 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 	case a.quarantined.AwaitsFirstScan():
 		return errUnscanned
 	case a.quarantined.IsConfigured(offset):
-		return advice.CauseAddressOnInterface.Errorf("%w: %s is on an interface of this host, so %w", ErrAddressInUse, address, ErrGated)
+		return advice.CauseAddressOnInterface.Errorf("%w: %s is on an interface of this host, so %w",
+			ErrAddressInUse, address, ErrGated)
 	default:
-		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly", ErrNotReady, address, ErrGated)
+		return fmt.Errorf("%w %s: %w until a scan shows that no interface has it; retry shortly",
+			ErrNotReady, address, ErrGated)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 func (a *Allocator) CheckInvariants() error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if heldCount := a.holds.GetHeld(hold.Allocated).Count(); len(a.byID) != len(a.byOffset) || len(a.byID) != heldCount {
+	heldCount := a.holds.GetHeld(hold.Allocated).Count()
+	if len(a.byID) != len(a.byOffset) || len(a.byID) != heldCount {
 		return fmt.Errorf("allocator: %d IDs have %d offsets, and %d offsets are held as allocated",
 			len(a.byID), len(a.byOffset), heldCount)
 	}
@@ -21,7 +22,8 @@ func (a *Allocator) CheckInvariants() error {
 	}
 	requested := a.holds.GetHeld(hold.Requested)
 	if requested.Count() != len(a.requests) || requested.Intersects(&a.holds.GetOwned().Bitmap) {
-		return fmt.Errorf("allocator: the offsets %.200s of %d requests must be as many, and not owned", requested, len(a.requests))
+		return fmt.Errorf("allocator: %d requests have the offsets %.200s, expected as many unowned ones",
+			len(a.requests), requested)
 	}
 	return errors.Join(a.holds.CheckInvariants(), a.quarantined.CheckInvariants())
 }

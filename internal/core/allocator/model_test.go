@@ -23,7 +23,9 @@ type modelAddress struct {
 	holderID                                string
 	isOwned, isPinned, isDeferred, isListed bool
 	isReserved, isStatic, isShared          bool
-	isQuarantined                           bool
+	isQuarantined, hasCleanup               bool
+	// requestedAt is the time of a static request for the unowned address, or 0.
+	requestedAt time.Duration
 	// quarantinedScanCount counts the scans that began before the quarantine.
 	quarantinedScanCount int
 	// keepsDelay means that the quarantine follows a reservation, and so starts no reuse delay.
@@ -33,7 +35,9 @@ type modelAddress struct {
 	delayEnd    time.Duration
 }
 
-func (m *modelAddress) isUnused() bool { return m.isOwned && m.holderID == "" && !m.isQuarantined }
+func (m *modelAddress) isUnused() bool {
+	return m.isOwned && m.holderID == "" && !m.isQuarantined && !m.hasCleanup
+}
 
 func (m *modelAddress) isFree() bool {
 	return m.isUnused() && !m.isReserved && !m.isStatic && !m.isListed
@@ -57,7 +61,8 @@ func (m *modelAddress) getRank(now time.Duration) hold.Tier {
 
 func (m *modelAddress) permitsClaim(request Request) bool {
 	isUsedElsewhere := m.isQuarantined || m.isListed
-	return m.isOwned && m.holderID == "" && !m.isReserved && (!m.isShared || !request.IsStatic) && (!isUsedElsewhere || request.IsConfigured)
+	isAvailable := m.isOwned && m.holderID == "" && !m.isReserved && !m.hasCleanup
+	return isAvailable && (!m.isShared || !request.IsStatic) && (!isUsedElsewhere || request.IsConfigured)
 }
 
 // modelRun applies the same random operations to an allocator and to the model.
@@ -140,6 +145,31 @@ func (r *modelRun) checkAllocate(request Request) {
 	address.isPinned = address.isPinned || (request.IsStatic && address.isOwned)
 }
 
+func (r *modelRun) requestAddress(offset block.Offset, isRefused bool) {
+	_, cancel := r.PinOnAdoption(offset, true)
+	if address := &r.addresses[offset]; isRefused {
+		cancel()
+		address.requestedAt = 0
+	} else if !address.isOwned {
+		address.requestedAt = r.now
+	}
+}
+
+func (r *modelRun) adoptSpan(span block.Span) {
+	r.Adopt(span)
+	hasUnrequested := false
+	r.updateSpan(span, func(address *modelAddress) { hasUnrequested = hasUnrequested || address.requestedAt == 0 })
+	r.updateSpan(span, func(address *modelAddress) {
+		if address.requestedAt > 0 && (!hasUnrequested || r.now < address.requestedAt+recentRequestTimeout) {
+			address.isPinned = true
+			if address.holderID == "" {
+				address.delayEnd = r.now + reuseDelay
+			}
+		}
+		address.isOwned, address.requestedAt = true, 0
+	})
+}
+
 func (r *modelRun) checkDisown(span block.Span, isForced bool) {
 	isTransferable, hasOwned := true, false
 	r.updateSpan(span, func(address *modelAddress) {
@@ -178,7 +208,7 @@ func (r *modelRun) advanceScan(configured *block.Set, isComplete bool) {
 		case isFound || !isComplete || !address.isQuarantined:
 		case address.keepsDelay:
 			address.isQuarantined = !isLatestUnreservedOld
-		case address.quarantinedScanCount < r.scanCount:
+		case address.quarantinedScanCount < r.scanCount && !address.hasCleanup:
 			address.isQuarantined = false
 			if address.isOwned {
 				address.delayEnd = r.now + reuseDelay
@@ -235,11 +265,19 @@ func (r *modelRun) checkRestart() {
 		for index, address := range r.addresses {
 			offset := block.Offset(index)
 			allocation, _ := restored.LookupOffset(offset)
-			require.Equal(r, []any{address.holderID, address.isOwned, address.isPinned},
-				[]any{allocation.ID, restored.holds.IsOwned(offset), restored.HasHold(hold.Pinned, offset)}, "offset %d", offset)
-			// The first scan finds the others again.
-			if address.isQuarantined && address.wasReleased {
-				require.True(r, restored.HasHold(hold.Quarantined, offset), "offset %d", offset)
+			require.Equal(r, []any{address.holderID, address.isOwned}, []any{allocation.ID, restored.holds.IsOwned(offset)})
+			require.Equal(r, address.requestedAt > 0, r.HasHold(hold.Requested, offset))
+			for reason := range hold.ReasonCount {
+				isRestored := restored.HasHold(reason, offset)
+				switch storage := reason.GetRule().Storage; {
+				case reason == hold.Quarantined:
+					// A replay also quarantines the releases that have passed, and the first scan finds the other entries again.
+					require.True(r, isRestored || !address.isQuarantined || !address.wasReleased, "offset %d", offset)
+				case storage == hold.Logged:
+					require.Equal(r, r.HasHold(reason, offset), isRestored, "%s at offset %d", reason, offset)
+				case storage == hold.External:
+					require.False(r, isRestored, "%s at offset %d", reason, offset)
+				}
 			}
 		}
 	}
@@ -262,10 +300,14 @@ func (r *modelRun) runOperation() {
 			r.beginQuarantine(&r.addresses[offset], false)
 		}
 	case choice < 66:
-		r.Adopt(span)
-		r.updateSpan(span, func(address *modelAddress) { address.isOwned = true })
+		r.adoptSpan(span)
 	case choice < 71:
 		r.checkDisown(span, r.random.IntN(4) == 0)
+	case choice < 74:
+		r.requestAddress(span.First, r.random.IntN(3) == 0)
+	case choice < 76:
+		r.SetCleanupHolds(block.NewSet(block.NewSpan(span.First, span.First+1)))
+		r.updateExclusions(func(offset block.Offset, address *modelAddress) { address.hasCleanup = offset == span.First })
 	case choice < 90:
 		r.advanceScan(block.NewSet(span), r.random.IntN(8) > 0)
 	case choice < 94:
@@ -306,7 +348,10 @@ func TestAllocatorAgreesWithAPerAddressModel(t *testing.T) {
 			r.advanceScan(nil, true)
 			r.advanceScan(block.NewSet(), true)
 			for range 400 {
-				r.now += time.Duration(r.random.IntN(2000)) * time.Millisecond
+				r.now += time.Duration(1+r.random.IntN(2000)) * time.Millisecond
+				if r.random.IntN(50) == 0 {
+					r.now += recentRequestTimeout
+				}
 				r.runOperation()
 				r.compareSpace()
 			}

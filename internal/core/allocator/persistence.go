@@ -25,7 +25,8 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		a.applyBoot(Boot(binary.LittleEndian.Uint64(payload)))
 		return nil
 	case len(payload) < offsetBytes || binary.LittleEndian.Uint32(payload) >= block.MaxPlanSize:
-		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s", kind, a.Plan().FormatPrefixes())
+		return fmt.Errorf("allocator: entry kind %#x does not start with an offset inside %s",
+			kind, a.Plan().FormatPrefixes())
 	}
 	a.changes.countEntry(kind)
 	offset, rest := binary.LittleEndian.Uint32(payload), payload[offsetBytes:]
@@ -44,7 +45,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 		a.removeRequest(offset)
 	case kind == entryRelease && len(rest) == 0:
 		a.applyRelease(offset)
-		// A log without a change count has no passes, and must not let a paused guest keep all its releases quarantined.
+		// A log below cluster version 4 has no change count, and records no passes.
 		if a.changes.count == 0 {
 			a.quarantined.ReplayPass(offset, quarantine.PassPresumed)
 		}
@@ -136,7 +137,8 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 		emit(entryRequest, encodeOffset(buffer, offset))
 	}
 	for _, allocation := range s.allocations {
-		if allocation.Boot != s.boot || allocation.Attributes != (Attributes{Kind: container.GetDefaultKind(allocation.ID)}) {
+		defaults := Attributes{Kind: container.GetDefaultKind(allocation.ID)}
+		if allocation.Boot != s.boot || allocation.Attributes != defaults {
 			emit(entryAttributes, encodeAttributes(buffer, &allocation))
 		}
 	}
@@ -148,10 +150,13 @@ func (s Snapshot) EmitEntries(emit env.Emit) {
 
 // emitReleases emits each of releases with its holder.
 func emitReleases(emit env.Emit, buffer []byte, releases []quarantine.Release) {
-	slices.SortFunc(releases, func(left, right quarantine.Release) int { return cmp.Compare(left.Offset, right.Offset) })
+	slices.SortFunc(releases, func(left, right quarantine.Release) int {
+		return cmp.Compare(left.Offset, right.Offset)
+	})
 	for _, release := range releases {
 		emit(entryAssign, encodeAssignment(buffer, release.ID, release.Offset))
-		emit(entryAttributes, encodeAttributes(buffer, &Allocation{Offset: release.Offset, Attributes: release.Attributes, Boot: release.Boot}))
+		holder := Allocation{Offset: release.Offset, Attributes: release.Attributes, Boot: release.Boot}
+		emit(entryAttributes, encodeAttributes(buffer, &holder))
 		emit(entryRelease, encodeOffset(buffer, release.Offset))
 	}
 }

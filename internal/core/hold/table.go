@@ -203,7 +203,8 @@ func (t *Table) CheckInvariants() error {
 		actual := &t.free[tier]
 		// Bitmap.Equals visits each offset of containers that differ in their representation.
 		commonCount := int(actual.AndCardinality(&expected.free[tier].Bitmap))
-		if actual.Count() != commonCount || expected.freeCounts[tier] != commonCount || t.freeCounts[tier] != commonCount {
+		isEqual := actual.Count() == commonCount && expected.freeCounts[tier] == commonCount
+		if !isEqual || t.freeCounts[tier] != commonCount {
 			return fmt.Errorf("hold: tier %d counts %d offsets and has %.200s, expected %.200s",
 				tier, t.freeCounts[tier], actual, &expected.free[tier])
 		}

@@ -62,7 +62,8 @@ type Pass uint8
 // The values of Pass.
 const (
 	notPassed Pass = iota
-	// PassPresumed is for a log below cluster version 4, which records no passes.
+	// PassPresumed is for a log below cluster version 4, which records no passes. Without it, one
+	// paused virtual machine would keep all releases of that log quarantined.
 	PassPresumed
 	// PassLogged means that the log has the entry of Config.LogPass.
 	PassLogged
@@ -151,9 +152,10 @@ func (l *List) addRecord(release Release) {
 	hasOwnNamespace := release.Namespace.IsKnown() && !release.Namespace.Matches(l.hostNamespace)
 	// Docker moves each interface from the host, which gives its namespace a peer ID. So every scan reads it.
 	isUnlocated := !hasOwnNamespace && release.Kind != container.KindDocker
+	entry := Entry{Offset: offset, ReleasedID: release.ID, Namespace: release.Namespace, Since: l.config.Loop.Now()}
 	l.lastNumber++
 	l.records[offset] = record{
-		Entry:                Entry{Offset: offset, ReleasedID: release.ID, Namespace: release.Namespace, Since: l.config.Loop.Now()},
+		Entry:                entry,
 		number:               l.lastNumber,
 		boot:                 release.Boot,
 		isUnlocated:          isUnlocated,
@@ -275,7 +277,8 @@ func (l *List) CaptureSnapshot(buffer []Release) (offsets []block.Offset, releas
 	for offset, released := range l.records {
 		mayBeStarting := released.earlierPass == PassPresumed && released.configurationTimeout > 0
 		if released.ReleasedID != "" && (released.earlierPass == notPassed || mayBeStarting) {
-			attributes := container.Attributes{Namespace: released.Namespace, ConfigurationTimeout: released.configurationTimeout}
+			attributes := container.Attributes{Namespace: released.Namespace}
+			attributes.ConfigurationTimeout = released.configurationTimeout
 			buffer = append(buffer, Release{offset, released.ReleasedID, released.boot, attributes})
 		}
 	}

@@ -182,7 +182,8 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 			continue
 		}
 		// A reserved address is never free, and the end of its reservation quarantines it again.
-		isFound := found.Contains(key.offset) && (quarantined.ReleasedID != "" || !q.holds.HasHold(hold.Reserved, key.offset))
+		isIgnored := quarantined.ReleasedID == "" && q.holds.HasHold(hold.Reserved, key.offset)
+		isFound := found.Contains(key.offset) && !isIgnored
 		if configured.Contains(key.offset) || ticket.beganAt >= quarantined.Since+quarantined.configurationTimeout {
 			quarantined.configurationTimeout = 0
 		}

@@ -59,15 +59,19 @@ func (s *Scanner) buildRequest(ticket quarantine.Ticket, plan *block.Plan) netns
 		IsAssigned: newPredicate(ticket.Assigned), IsGated: newPredicate(ticket.Gated),
 	}
 	for _, entry := range ticket.Attachable {
-		request.Releases = append(request.Releases, netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)})
+		release := netns.Release{Namespace: netns.Reference(entry.Namespace), Address: plan.ToAddress(entry.Offset)}
+		request.Releases = append(request.Releases, release)
 	}
 	return request
 }
 
 func convertScan(scan netns.Scan, plan *block.Plan) gate.Scan {
 	converted := gate.Scan{
-		Configured: make(map[block.Offset][]container.Namespace, len(scan.Namespaces)), Private: map[block.Offset][]container.Namespace{},
-		Namespaces: make([]container.Namespace, len(scan.Namespaces)), Addresses: make([]netip.Addr, 0, 2*len(scan.Namespaces)),
+		Configured: make(map[block.Offset][]container.Namespace, len(scan.Namespaces)),
+		Private:    map[block.Offset][]container.Namespace{},
+		Namespaces: make([]container.Namespace, len(scan.Namespaces)),
+		Addresses:  make([]netip.Addr, 0, 2*len(scan.Namespaces)),
+
 		Err: scan.Err, Restriction: scan.Restriction,
 	}
 	for index, namespace := range scan.Namespaces {
