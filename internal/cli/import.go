@@ -71,9 +71,8 @@ func (app *application) importPaths(command *cobra.Command, paths []string, valu
 	}
 	var err error
 	if !values.isDryRun {
-		// An older daemon lacks the path.
 		values.list.Kernel, err = client.Post[api.ImportScan](command.Context(), app.newClient(), api.ImportScanPath, nil)
-		if err != nil && api.ConvertError(err).Code != api.NotFound {
+		if err != nil {
 			return err
 		}
 		input.Sandboxes = values.list.Kernel.Sandboxes

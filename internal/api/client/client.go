@@ -47,12 +47,7 @@ func (c *Client) Allocate(ctx context.Context, id string, requested netip.Addr) 
 
 // Import assigns to id the address that its container already has.
 func (c *Client) Import(ctx context.Context, id string, address netip.Addr) (api.Allocation, error) {
-	allocation, err := c.putAllocation(ctx, id, api.AllocationRequest{Address: &address, IsConfigured: true, IsImported: true})
-	if err != nil && api.ConvertError(err).Code == api.InvalidRequest {
-		// A daemon of an older release refuses IsImported, and infers it from IsConfigured.
-		return c.putAllocation(ctx, id, api.AllocationRequest{Address: &address, IsConfigured: true})
-	}
-	return allocation, err
+	return c.putAllocation(ctx, id, api.AllocationRequest{Address: &address, IsConfigured: true, IsImported: true})
 }
 
 func (c *Client) putAllocation(ctx context.Context, id string, body api.AllocationRequest) (api.Allocation, error) {
