@@ -27,6 +27,11 @@ func SuggestDeclaration(identity fmt.Stringer) string {
 	return fmt.Sprintf("if its machine and containers are gone for good, run `ringlet reclaim %s --destroyed`", identity)
 }
 
+// SuggestSharedReservation returns the next step for an address that the interfaces of two hosts have.
+func SuggestSharedReservation(address fmt.Stringer) string {
+	return fmt.Sprintf("if hosts share it, run `ringlet reserve --shared %s`", address)
+}
+
 var nextSteps = map[Cause]string{
 	CauseNotJoined: "`ringlet status` says what the host waits for.",
 	CauseNoFoundingToken: "If the block has a cluster, this host joins it once it reaches a member. For the block's first cluster, move the token beside one host's key file. " +

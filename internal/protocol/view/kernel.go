@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/gate"
@@ -52,7 +53,7 @@ func DescribeFinding(local *allocator.Allocator, finding gate.Finding) api.Misma
 		message += fmt.Sprintf("; this host cannot claim it: %v", finding.ClaimErr)
 	}
 	if holder, isHeld := errors.AsType[*allocator.RemoteHolderError](finding.ClaimErr); isHeld && holder.IsHostInterface() {
-		message += fmt.Sprintf("; if hosts share it, run `ringlet reserve --shared %s`", address)
+		message += "; " + advice.SuggestSharedReservation(address)
 	}
 	return api.Mismatch{Address: address, Message: message}
 }
