@@ -1,0 +1,73 @@
+# Connecting containers across routers with VXLAN
+
+## Problem
+
+In two sites with routed racks, every host was ready and `check` passed, yet no packet crossed a rack. The only remedy was BGP, and a full block needs up to 144,000 routes, which many routers cannot hold. The tunnel had to serve 150,000 routes to 16,000 peers, survive a stopped daemon, and take no address from a block in which a host has 5 to 13 free ones.
+
+All figures are from three virtual AMD EPYC cores with Linux 7.3, on a machine that other tests were loading.
+
+## Routes
+
+| Layout | Result |
+|---|---|
+| One `vxlan external` interface, and `encap ip` in each route | `ip -batch` needed 23 s for only 32,000 routes to 16,000 peers. The likely cause is that the kernel's hash of IPv4 next hops omits the gateway and the encapsulation, so each new route is compared with all peers. This was the first prototype, which had worked with a few hosts. |
+| The same interface, and one nexthop object per peer and family | 2.8 s for 150,000 routes and their objects. Chosen. It needs Linux 5.3. |
+| A forwarding entry, a neighbour and a route per peer, as in flannel | Not built: it has three objects per peer to repair, and its routes would need nexthop objects too. |
+| VXLAN-GPE, which has no Ethernet header | Not built: it needs no MAC address, but network cards offload only Ethernet inside VXLAN. |
+
+A nexthop object never changes. Replacing one makes the kernel notify about each of its routes, which it finds by a walk of all, and a host's own new address would replace all 16,000. Routes move to a new object instead, and the audit deletes the unused ones.
+
+The daemon's copy of the routes was a sorted slice, so each change moved megabytes, and each update counted all routes. It is a B-tree now.
+
+## MAC addresses
+
+A frame must have the receiver's MAC address. With one address for all hosts, no host needs a neighbour entry per peer. But `vxlan_set_mac` drops a frame whose source is the interface's own address. So a macvlan interface has the shared address and the routes, above a VXLAN interface with a random one. Without ARP, the kernel addresses frames to the interface's own address. In a profile, macvlan took under 1% of the busy time. An nftables rule that corrects the packet type would save the second interface, but then a flush of the firewall would stop all traffic.
+
+## A host's own traffic
+
+A container's reply to a remote host must not leave in plain form: a cloud drops its source address, and so does the host's strict reverse path filter.
+
+| Option | Result |
+|---|---|
+| An address of the block for each host, as flannel and Calico have | Rejected: it takes 1.6% of a /12 at 16,000 hosts, and fails on a full host. `leave`, `import` and the collection would each need an exception. |
+| The advertised address on the tunnel's interface | Rejected: the daemon would not notice that the uplink has lost it. |
+| Source NAT to the advertised address, and a routing rule that sends containers' packets for a member's address through the tunnel | Chosen. It also covers kube-proxy's masquerading, which would pick the first address of any interface. IPv6 uses an address that embeds the IPv4 one. The rule costs about 4% of the kernel's time per packet. |
+
+The interface still has a link-local address, because a loose reverse path filter is strict on an interface without any.
+
+## Two hosts that disagree
+
+One host may tunnel while the other sends directly: during a switch of modes, with different netmasks, or when a previous owner relays. A strict `rp_filter` drops the direct packet. Gossiping each host's mode would not cover the relay, and would add a field to the member table. So the daemon loosens the filter on its uplinks and applies the strict test in nftables to all other sources. The value 3 marks its change, as 2 does [for forwarding](bug-k23-silent-traffic-loss.md).
+
+The cost of not gossiping is the setting `accept-vxlan`: a switch from BGP takes two passes.
+
+## Senders
+
+One prerouting chain sees every packet after destination NAT and before source NAT. It admits a VXLAN packet only from a member's address, on an interface that leads to it. So a container is stopped on its own host, before masquerading could give it a member's address. The members are a hash set, so a join costs the same in any fleet. The reverse path lookup is in prerouting because older kernels allow it only there.
+
+## Loops
+
+A previous owner relays by its own routes. If the new owner has not yet learned of the grant, it sends the packet back. Two VNIs could forbid a second relay, but an address can move twice before a sender catches up. So a relayed packet's TTL is lowered to 4: it passes three previous owners, and crosses a loop twice instead of about 30 times. A loop between two hosts on one link is as it was with `all`.
+
+## Measurements
+
+`go test -run '^$' -bench . -benchtime 1x ./internal/runtime/routes`, and `BenchmarkTunnel` and `BenchmarkGrantedAddress` in `test/containers`. [The manual](../docs/routing.md#performance) has the figures.
+
+**The tunnel misses its target** of 5% against a link that is configured by hand. That link has connection tracking and masquerading, but no filter of senders and no routing rule. A profile of the round trip attributes about 6% of the busy time to nftables and 4% to the routing rule. The benchmark's round trip has no wire and no wake-up, so it shows the largest possible ratio. Removing one part at a time gave no usable figures, because the machine's noise was larger than each part. Still to try: compare interfaces by index, merge the two prerouting chains, and omit the rule while no peer is behind the tunnel.
+
+## IPv6 routes and the kernel's walk
+
+The kernel walks all IPv6 routes of a namespace whenever an interface comes up. The tunnel's IPv6 routes are still in the host's namespace, so a dual-stack start in a large fleet is as slow as with `all`. The layout lets them move without a change on the wire: a second macvlan interface of `ringlet-vxlan` can be in another namespace, which holds the nexthop objects and the routes, while the host has one route to that namespace. A prototype with `ip` commands carried packets:
+
+| 150,000 IPv6 routes | `ip link set up` of a veth, median of 21 |
+|---|---|
+| None | 2.6 ms |
+| In the host's namespace | 30 ms |
+| In a second namespace | 3.4 ms |
+
+Remaining steps: keep that namespace alive while the daemon is down, with a mount that also outlives the chart's pod; open a second `routetable.Table` and watcher in it; move the IPv6 routes of table 83 there; and measure the extra hop. An `encap bpf` route with an LPM map would need no mount, but was not tried.
+
+## Wrong guesses
+
+- Watching only `ringlet0` was not enough. When `ringlet-vxlan` goes down, the interface above it gets no event, and the repair waited for the audit. The watcher now matches both names.
+- `ip route flush` fails on a route with a nexthop object, so the manual deletes the interface first.
