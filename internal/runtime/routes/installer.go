@@ -3,7 +3,6 @@ package routes
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -38,8 +37,9 @@ type installer struct {
 	hasNextHop      bool
 	// earlierGateways stands in for the names that have not resolved since the daemon started.
 	earlierGateways map[string]netip.Addr
-	// unroutedPeers holds, by ID, the hosts that own addresses and to which no route can be added.
-	unroutedPeers map[string]api.HostRoutes
+	unrouted        unroutedPeers
+	// hasUnreachablePeer means that a peer's endpoint has lacked a route since the last reload. No event announces a route with a gateway.
+	hasUnreachablePeer bool
 }
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
@@ -71,7 +71,7 @@ func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	if i.err = i.reloadKernelState(); i.err == nil {
 		ownership, i.err = i.applyOwnership(true, true)
 	}
-	i.reload.recordUpdate(startTime, 1, i.err != nil || !ownership.IsKnown)
+	i.reload.recordUpdate(startTime, 1, i.err != nil || !ownership.IsKnown || i.hasUnreachablePeer)
 	return ownership
 }
 
@@ -92,6 +92,7 @@ func (i *installer) reloadKernelState() error {
 		}
 	}
 	i.isIPv6Enabled, i.paths, i.preparedDevices, i.hasNextHop = sysctl.IsIPv6Enabled(), map[netip.Addr]routetable.Path{}, map[int]bool{}, false
+	i.hasUnreachablePeer = false
 	return nil
 }
 
@@ -115,7 +116,7 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 	if i.lacksIPv6 = len(i.blocks) < len(ownership.Blocks); !i.config.Mode.IsEnabled() {
 		return ownership, nil
 	}
-	i.forgetUnroutedPrefixes(ownership.Scope)
+	i.unrouted.forgetPrefixes(ownership.Scope)
 	var err error
 	if i.config.HasTunnel() {
 		err = i.updateTunnel(ownership, isComplete, mayBeDamaged)
@@ -181,8 +182,9 @@ func (i *installer) appendPeerRoutes(routes []routetable.Route, peer api.HostRou
 	isEncapsulated := gateway.IsValid() && i.isEncapsulated(path)
 	isRoutable := isEncapsulated || path.DeviceIndex != 0
 	if !isRoutable || !isResolved || path.OutputIndex == 0 {
-		i.recordUnroutedPeer(peer)
+		i.unrouted.recordPeer(peer)
 	}
+	i.hasUnreachablePeer = i.hasUnreachablePeer || (isEncapsulated && path.OutputIndex == 0)
 	if !isRoutable {
 		return routes
 	}
@@ -245,37 +247,9 @@ func (i *installer) addNextHop(local api.HostRoutes) error {
 	}
 }
 
-func (i *installer) recordUnroutedPeer(peer api.HostRoutes) {
-	if i.unroutedPeers == nil {
-		i.unroutedPeers = map[string]api.HostRoutes{}
-	}
-	if peer.CIDRs = append(i.unroutedPeers[peer.ID].CIDRs, peer.CIDRs...); len(peer.CIDRs) > 0 {
-		i.unroutedPeers[peer.ID] = peer
-	}
-}
-
-// forgetUnroutedPrefixes removes from unroutedPeers the CIDRs inside scope.
-func (i *installer) forgetUnroutedPrefixes(scope []netip.Prefix) {
-	if len(scope) == 0 || len(i.unroutedPeers) == 0 {
-		return
-	}
-	var builder netipx.IPSetBuilder
-	for _, prefix := range scope {
-		builder.AddPrefix(prefix)
-	}
-	addresses, _ := builder.IPSet() // The prefixes are valid.
-	for id, peer := range i.unroutedPeers {
-		if peer.CIDRs = slices.DeleteFunc(peer.CIDRs, addresses.ContainsPrefix); len(peer.CIDRs) == 0 {
-			delete(i.unroutedPeers, id)
-		} else {
-			i.unroutedPeers[id] = peer
-		}
-	}
-}
-
 func (i *installer) listProblems() (problems []string) {
-	if len(i.unroutedPeers) > 0 {
-		example := i.unroutedPeers[slices.Min(slices.Collect(maps.Keys(i.unroutedPeers)))]
+	if i.unrouted.countPeers() > 0 {
+		example := i.unrouted.getExample()
 		cause := "is not on a link of this host; use --install-routes auto, or own with a routing daemon, for hosts behind a router"
 		switch address := i.names.getAddress(example.Endpoint); {
 		case !address.IsValid():
@@ -286,7 +260,7 @@ func (i *installer) listProblems() (problems []string) {
 		default:
 			cause = "is behind a router, and the VXLAN tunnel is not set up"
 		}
-		problems = append(problems, fmt.Sprintf("--install-routes cannot add routes to %d of the hosts, such as %q, whose endpoint %s %s", len(i.unroutedPeers), example.Name, example.Endpoint, cause))
+		problems = append(problems, fmt.Sprintf("--install-routes cannot add routes to %d of the hosts, such as %q, whose endpoint %s %s", i.unrouted.countPeers(), example.Name, example.Endpoint, cause))
 	}
 	if i.lacksIPv6 {
 		problems = append(problems, "this host has IPv6 disabled, so its containers get only IPv4; run `sysctl -w net.ipv6.conf.all.disable_ipv6=0`")

@@ -97,7 +97,7 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 		}
 		filtering.updateForwarding(changes, routing.blocks, ownership.Foreign)
 		r.publishStatus(logger, Status{
-			RouteCount: table.CountRoutes(), UnroutedPeerCount: len(routing.unroutedPeers),
+			RouteCount: table.CountRoutes(), UnroutedPeerCount: routing.unrouted.countPeers(),
 			Err: errors.Join(err, routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.policies.listProblems()),
 		})
 		if isLast {

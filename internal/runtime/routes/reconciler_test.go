@@ -59,14 +59,14 @@ func TestUnresolvedPeerKeepsItsRoutesAndIsReported(t *testing.T) {
 
 func TestPeerStaysUnroutedUntilItsLastPrefixIsReplaced(t *testing.T) {
 	var i installer
-	i.recordUnroutedPeer(api.HostRoutes{})
-	require.Empty(t, i.unroutedPeers, "a peer without addresses needs no route")
-	i.recordUnroutedPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.2.0/24")})
-	i.recordUnroutedPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.3.0/24")})
-	i.forgetUnroutedPrefixes(parsePrefixes("10.32.3.0/24"))
-	require.Len(t, i.unroutedPeers, 1)
-	i.forgetUnroutedPrefixes(parsePrefixes("10.32.2.0/24"))
-	require.Empty(t, i.unroutedPeers)
+	i.unrouted.recordPeer(api.HostRoutes{})
+	require.Zero(t, i.unrouted.countPeers(), "a peer without addresses needs no route")
+	i.unrouted.recordPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.2.0/24")})
+	i.unrouted.recordPeer(api.HostRoutes{CIDRs: parsePrefixes("10.32.3.0/24")})
+	i.unrouted.forgetPrefixes(parsePrefixes("10.32.3.0/24"))
+	require.Equal(t, 1, i.unrouted.countPeers())
+	i.unrouted.forgetPrefixes(parsePrefixes("10.32.2.0/24"))
+	require.Zero(t, i.unrouted.countPeers())
 }
 
 func TestRouteThatCannotBeInstalledCausesAReload(t *testing.T) {
@@ -81,7 +81,7 @@ func TestRouteThatCannotBeInstalledCausesAReload(t *testing.T) {
 	require.True(t, f.reload.isDue(), "the new route cannot be added")
 	f.updateRoutes(netwatch.Changes{})
 	require.NoError(t, f.err)
-	require.Len(t, f.unroutedPeers, 1)
+	require.Equal(t, 1, f.unrouted.countPeers())
 }
 
 func TestHostWithoutIPv6InstallsIPv4RoutesAndReportsIt(t *testing.T) {

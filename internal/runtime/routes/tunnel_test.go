@@ -3,6 +3,7 @@ package routes
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,6 +94,7 @@ func TestPeerWithoutAnyRouteIsReported(t *testing.T) {
 	f.runScript("ip route delete default")
 	f.applyChanges(netwatch.Changes{IsIncomplete: true})
 	require.Contains(t, f.listProblems()[0], "has no route on this host")
+	require.Less(t, time.Until(f.reload.dueTime), auditInterval-time.Second, "the notice must end soon after the route has returned")
 	f.requireRoutes(localRoute, "10.32.2.0/24 nhid")
 }
 
