@@ -50,6 +50,9 @@ func (i *instance) installRoutes() {
 	if !i.config.InstallRoutes.IsEnabled() && !i.config.Masquerades {
 		return
 	}
+	config := i.config.getRoutesConfig()
+	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.ListAddresses
+	routes.PrepareTunnel(config)
 	select {
 	case <-i.verified:
 	case <-i.lifetime.Done():
@@ -59,8 +62,6 @@ func (i *instance) installRoutes() {
 	removeProbe := func() { _ = i.routeWatch.prober.RemoveContainer() }
 	i.goroutines.Go(removeProbe)
 	defer removeProbe()
-	config := i.config.getRoutesConfig()
-	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.ListAddresses
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {
 		describe := func() routes.Ownership { return i.routeWatch.feed.DescribeOwnership(config, query, isClosed(i.left)) }
 		// After an error the ownership is unknown, and the reconciler retries.

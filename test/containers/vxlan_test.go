@@ -335,3 +335,12 @@ func TestOccupiedPortIsReportedAndLeavesTheDirectRoutes(t *testing.T) {
 		local.waitForHealthyRouting()
 	})
 }
+
+func TestTunnelHasItsMTUBeforeTheHostServes(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		createRacks(t)
+		local := newRackHost(t, ipv4Racks[0]+"11", "--install-routes", "auto")
+		local.startDaemon()
+		waitForSuccess(t, local.namespace.Command("sh", "-c", "ip link show ringlet0 | grep 'mtu 1450'").Args...)
+	})
+}
