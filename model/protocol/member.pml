@@ -1,5 +1,6 @@
 /* A member of the domain: internal/protocol/ownership, and the sender's side of quorum writes. */
 
+#define SELF hosts[self]
 #define IS_RUNNING (SELF.phase == PENDING || SELF.phase == ADMITTED)
 #define IS_SELF_ELIGIBLE IS_ELIGIBLE(self, SELF.eligible_epoch, SELF.epoch)
 #define BOTH_ADDRESSES 3
@@ -11,7 +12,7 @@
 #define WRITABLE_ADDRESSES (MAY_WRITE(self, 0) | MAY_WRITE(self, LAST_ADDRESS) << LAST_ADDRESS)
 
 #define MAY_ADOPT(record) \
-  (GRANTOR(record) == NO_GRANTOR || !IS_FROM_EARLIER_BOOT(record) && \
+  (GRANTOR(record) == NO_GRANTOR || \
    (IS_ENFORCED(eligible_author) -> IS_ELIGIBLE(GRANTOR(record), GRANTOR_EPOCH(record), SELF.epoch) \
                                   : !HAS_ENDED(GRANTOR(record), SELF.epoch)))
 #define IS_EXPORTED(at) (IS_ENFORCED(never_readopt_export) && SELF.is_export_pending && SELF.ring[at] <= SELF.exported[at])
@@ -48,7 +49,7 @@ inline pool_grant() {
 /* Adopts or refuses each address that the ring newly gives to this host. */
 inline reconcile_ring() {
   for (address : 0 .. LAST_ADDRESS) {
-    WHEN((SELF.phase == ADMITTED || !IS_ENFORCED(adopt_after_admission)) && !IS_UNCONFIRMED(self) &&
+    WHEN((SELF.phase == ADMITTED || !IS_ENFORCED(adopt_after_admission)) &&
          NAMES(SELF.ring[address], self) && !CONTAINS(holders[address], self) && !IS_EXPORTED(address))
       if
       :: MAY_ADOPT(SELF.ring[address]) ->
@@ -86,7 +87,6 @@ inline store_epoch(number) {
   WHEN(CONTAINS(epochs[number].active_members, self)) SELF.eligible_epoch = number END_WHEN;
   WHEN(SELF.is_export_pending) ADD(SELF.export_epochs, number) END_WHEN;
   merge_records_of_epoch(SELF.ring, number);
-  WHEN(IS_UNCONFIRMED(self) && confirming_epoch != 0 && number >= confirming_epoch) confirm_boot() END_WHEN;
   WHEN(SELF.phase == PENDING)
     if
     :: CONTAINS(epochs[number].members, self) -> SELF.phase = ADMITTED
@@ -184,10 +184,6 @@ inline answer_as_member() {
     /* The answer of a host without a row counts as its reported first admission. */
     WHEN(!CONTAINS(epochs[newest].members, self)) RAISE(reported_admissions[self], SELF.identity_epoch) END_WHEN;
     record_answer();
-    WHEN(IS_UNCONFIRMED(self))
-      has_answered_after_boot = true;
-      WHEN(SELF.is_export_pending && IS_ENFORCED(report_exports_after_boot)) merge_ring(reported_exports, SELF.exported) END_WHEN
-    END_WHEN;
     WHEN(epochs[newest].gaps != 0 && IS_ENFORCED(report_ring_in_gap)) merge_ring(checkpoint, SELF.ring) END_WHEN;
     WHEN(epochs[newest].gaps != 0 && SELF.is_export_pending && IS_ENFORCED(report_exports_in_gap))
       merge_ring(reported_exports, SELF.exported)
@@ -211,8 +207,6 @@ proctype member(byte self) {
        ADD(SELF.admission_epochs, SELF.epoch)
      }
   :: d_step { IS_RUNNING && CONTAINS(SELF.admission_epochs, SELF.epoch) && !IS_SELF_ELIGIBLE -> complete_admission() }
-  :: d_step { IS_ENABLED(BOOT) && self == BOOTING && SELF.phase == ADMITTED && boot_phase == RUNNING -> take_image() }
-  :: d_step { self == BOOTING && SELF.phase == ADMITTED && boot_phase == IMAGED -> boot_from_image() }
   :: d_step { SELF.is_export_pending -> complete_export() }
   :: d_step { SELF.is_export_pending && !IS_ENFORCED(never_cancel_export) -> SELF.is_export_pending = false }
   :: d_step { IS_RUNNING && IS_POLLING && !CONTAINS(answered_members, self) -> answer_as_member() }

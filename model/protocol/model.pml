@@ -47,15 +47,11 @@
 #define JOINER 16 /* The last member is not a founder. */
 #define LOCAL_EXPORTS 32 /* A member exports to another member, which need not be eligible. */
 #define RESTORE 64 /* Voter 0 boots once from an old disk. */
-#define BOOT 128 /* Member 0 boots once, from any image of its disk. It needs a MEMBER_COUNT of at most 2. */
 #define IS_ENABLED(feature) (((FEATURES) & (feature)) != 0)
 
 #include "../check.pml"
 #include "names.pml"
 #include "state.pml"
-#define SELF hosts[self]
-#define NEXT epochs[newest + 1]
-#include "boot.pml"
 #include "reduction.pml"
 #include "member.pml"
 #include "foreign.pml"

@@ -13,7 +13,7 @@ mtype = {
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
   retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap,
-  joiner_retired_in_gap, boot_confirmed
+  joiner_retired_in_gap
 };
 
 /* Rules of the ring. */
@@ -85,15 +85,4 @@ mtype = {
   gap_blocks_takeover,      /* It blocks takeovers from all owners but the members that the round retires, */
   gap_keeps_absent_identity, /* and keeps an absent identity of its epoch from retiring. */
   report_gap_writes         /* The silent voters keep the writes of that epoch. */
-};
-
-/* Rules of the boot round. */
-mtype = {
-  second_boot_round,        /* The round after the one that records the boot confirms it, */
-  boot_awaits_blockers,     /* once every member that is linked with the previous boot has answered. */
-  boot_covers_admission,    /* That boot's interval includes the polled epoch, under which it may have been admitted. */
-  refuse_earlier_boot,      /* No host adopts a grant of the previous boot. */
-  boot_takeover,            /* The confirming round takes the host's ranges over for it. */
-  merge_boot_checkpoint,    /* The host merges that round's checkpoint before it serves. */
-  report_exports_after_boot /* Its answers bring its pending exports. */
 };

@@ -24,7 +24,7 @@ inline clear_dead_writes() {
 }
 
 inline clear_dead_epochs() {
-  oldest_used_epoch = (boot_phase == IMAGED && image.epoch < newest -> image.epoch : newest - 1);
+  oldest_used_epoch = newest - 1;
   for (host_index : 0 .. MEMBER_COUNT - 1) {
     WHEN(hosts[host_index].phase != STOPPED && hosts[host_index].epoch < oldest_used_epoch)
       oldest_used_epoch = hosts[host_index].epoch

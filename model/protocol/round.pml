@@ -4,6 +4,7 @@
  * epochs and published records, as gossip does.
  */
 
+#define NEXT epochs[newest + 1]
 /* Without round_half_up, one of three voters would count as half. */
 #define IS_HALF(set, voter_set) (COUNT((set) & (voter_set)) >= (COUNT(voter_set) + IS_ENFORCED(round_half_up)) / 2)
 #define HAS_POLL_QUORUM \
@@ -115,8 +116,7 @@ inline compute_records() {
       WHEN(NEXT.gaps != 0) report_event(taken_over_in_gap) END_WHEN;
       WHEN(OWNER(written) == POOL) report_event(pool_taken_over) END_WHEN;
       NEXT.records[address] = RECORD(FIRST_VERSION(NEXT.generation), new_owner, NO_GRANTOR, 0)
-    END_WHEN;
-    take_over_for_boot()
+    END_WHEN
   }
   skip
 }
@@ -212,7 +212,7 @@ proctype coordinator() {
        extend_checkpoint(0);
        WHEN(ADDRESS_COUNT > 1) extend_checkpoint(LAST_ADDRESS) END_WHEN;
        skip;
-       d_step { compute_gaps(); record_member_boot(); compute_table(); retire_members(); decide_member_boot(); compute_generation() };
+       d_step { compute_gaps(); compute_table(); retire_members(); compute_generation() };
        WHEN(!IS_ENFORCED(publish_after_decision))
          /* A competing proposal from the same answers, which loses. */
          select_new_owner();
