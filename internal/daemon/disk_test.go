@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -195,14 +196,15 @@ func TestRestoredDiskImageTakesANewIdentityAndReportsConflicts(t *testing.T) {
 func TestImageOfAnEarlierBootThatNeverServedReportsNoConflict(t *testing.T) {
 	t.Parallel()
 	host, oldIdentity, _ := restoreStaleImage(t)
-	host.Config.Storage.Machine.BootID += "-next"
 	overview := host.Start().WaitUntil("a new identity", func(overview api.Overview) bool {
 		return overview.State == "serving" && overview.HostID != oldIdentity
 	})
 	require.Empty(t, overview.Conflicts)
 }
 
-// restoreStaleImage returns a stopped host on whose disk "moved" holds an address
+const nextBootSuffix = "-next"
+
+// restoreStaleImage returns a stopped host, in its next boot, on whose disk "moved" holds an address
 // that has since gone to a peer.
 func restoreStaleImage(t *testing.T) (host *daemontest.Host, oldIdentity string, moved netip.Addr) {
 	peers := daemontest.StartCluster(t, testCIDR, "a-1", "a-2")
@@ -225,12 +227,15 @@ func restoreStaleImage(t *testing.T) (host *daemontest.Host, oldIdentity string,
 	host.Config.Storage.FileSystem = image
 	require.NoError(t, os.RemoveAll(host.Config.Storage.RuntimeDirectory))
 	require.NoError(t, os.Mkdir(host.Config.Storage.RuntimeDirectory, 0o700))
+	host.Config.Storage.Machine.BootID += nextBootSuffix
 	return host, oldIdentity, moved
 }
 
 func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
 	t.Parallel()
 	host, oldIdentity, moved := restoreStaleImage(t)
+	// The containers of the image's boot may still run, so the next identity inherits every allocation.
+	host.Config.Storage.Machine.BootID = strings.TrimSuffix(host.Config.Storage.Machine.BootID, nextBootSuffix)
 	if isFirstStartKilled {
 		store, _, err := storage.Open(host.Config.Storage)
 		require.NoError(t, err)
@@ -243,9 +248,12 @@ func checkRestoredDiskImage(t *testing.T, isFirstStartKilled bool) {
 	require.NotEqual(t, oldIdentity, host.WaitUntil("a conflict", hasConflict).HostID)
 	host.Stop()
 	conflicts := host.Start().WaitUntil("the conflict after a restart", hasConflict).Conflicts
-	require.Len(t, conflicts, 1)
+	require.Len(t, conflicts, 2)
+	slices.SortFunc(conflicts, func(first, second api.Conflict) int { return slices.Compare(first.AllocationIDs, second.AllocationIDs) })
+	require.Equal(t, []string{"unmoved"}, conflicts[1].AllocationIDs)
 	require.Equal(t, moved.String(), conflicts[0].Addresses)
 	require.Equal(t, []string{"moved"}, conflicts[0].AllocationIDs)
 	require.NoError(t, host.Release(t.Context(), "moved"))
+	require.NoError(t, host.Release(t.Context(), "unmoved"))
 	require.Empty(t, host.GetOverview().Conflicts)
 }

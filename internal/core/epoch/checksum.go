@@ -30,6 +30,7 @@ func hashTable(members []*Member) uint64 {
 
 func hashMember(member *Member) uint64 {
 	hash := hashID(member.ID, uint64(member.LastAnswered)<<32|uint64(member.LastEligible)) + uint64(member.State)
+	hash += member.ChangeCount << 8
 	for _, text := range [...]string{member.Name, member.Endpoint, member.MachineID} {
 		hash = xxh3.HashStringSeed(text, hash)
 	}

@@ -39,6 +39,8 @@ type Delta struct {
 	Gaps             []Gap           `cbor:"23,keyasint,omitempty"`
 	// KeepsBoots replaces Boots if they are those of the base.
 	KeepsBoots bool `cbor:"24,keyasint,omitempty"`
+	// ChangeCounts holds the Member.ChangeCount that each transition raises, by Transition.Index.
+	ChangeCounts map[uint32]uint64 `cbor:"25,keyasint,omitempty"`
 	// Extensions holds the fields of later releases that change.
 	Extensions codec.Extensions `cbor:"-"`
 }
@@ -63,6 +65,7 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 		Checksum: next.computeChecksum(hashTable(next.Members)),
 		Records:  next.Records, NeedsFollowUp: next.NeedsFollowUp, Refuted: next.Refuted, Plan: next.Plan,
 		Closure: next.Closure, Absence: next.Absence, SharedMachineIDs: next.SharedMachineIDs, Boots: next.Boots, Gaps: next.Gaps,
+		ChangeCounts: map[uint32]uint64{},
 	}
 	if len(e.Boots) > 0 && slices.Equal(e.Boots, next.Boots) {
 		delta.Boots, delta.KeepsBoots = nil, true
@@ -83,6 +86,9 @@ func (e *Epoch) ComputeDelta(next *Epoch) *Delta {
 		if row := rows[0]; *row != *base {
 			delta.Transitions = append(delta.Transitions,
 				Transition{Index: uint32(index), State: row.State, LastAnswered: row.LastAnswered, LastEligible: row.LastEligible})
+		}
+		if rows[0].ChangeCount > base.ChangeCount {
+			delta.ChangeCounts[uint32(index)] = rows[0].ChangeCount
 		}
 		rows = rows[1:]
 	}
@@ -134,6 +140,7 @@ func (e *Epoch) applyRowChanges(delta *Delta) error {
 		}
 		base := rows[transition.Index]
 		row := base.copyWithState(transition.State, Interval{transition.LastAnswered, transition.LastEligible})
+		row = row.raiseChangeCount(delta.ChangeCounts[transition.Index])
 		if err := e.validateRows([]*Member{row}); err != nil {
 			return err
 		}

@@ -10,7 +10,7 @@ import (
 // MaxFieldBytes limits a site and each text field of a Member.
 const MaxFieldBytes = 1024
 
-// rowFixedBytes bounds the encoding of a Member without its text.
+// rowFixedBytes bounds the encoding of a Member without its text and its ChangeCount.
 const rowFixedBytes = 48
 
 // State is a member's state in one epoch.
@@ -42,6 +42,9 @@ type Member struct {
 	// does not change from epoch to epoch. Read them with Epoch.GetInterval.
 	LastAnswered uint32 `cbor:"6,keyasint,omitempty"`
 	LastEligible uint32 `cbor:"7,keyasint,omitempty"`
+	// ChangeCount is the highest change count of an inactive member that a responder has reported.
+	// An Active row has none, because the member's answer proves any earlier disk stale.
+	ChangeCount uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // String returns "NAME (ID)", with the name quoted.
@@ -61,7 +64,7 @@ func (m *Member) Validate() error {
 		return fmt.Errorf("member %s: the domain and the node must be non-zero", m.ID)
 	case max(len(m.Name), len(m.Endpoint), len(m.MachineID)) > MaxFieldBytes:
 		return fmt.Errorf("member %s: the name, endpoint or machine ID exceeds %d bytes", m.ID, MaxFieldBytes)
-	case m.State > Fenced || m.LastAnswered > m.LastEligible || (m.State == Active && m.LastEligible != 0):
+	case m.State > Fenced || m.LastAnswered > m.LastEligible || (m.State == Active && (m.LastEligible != 0 || m.ChangeCount != 0)):
 		return fmt.Errorf("member %s: state %s with interval [%d, %d] is invalid", m.ID, m.State, m.LastAnswered, m.LastEligible)
 	}
 	return nil
@@ -77,6 +80,19 @@ func (m *Member) copyWithState(state State, interval Interval) *Member {
 	}
 	row := *m
 	row.State, row.LastAnswered, row.LastEligible = state, interval.LastAnswered, interval.LastEligible
+	if state == Active {
+		row.ChangeCount = 0
+	}
+	return &row
+}
+
+// raiseChangeCount returns an inactive row with at least count: m itself if it has that, or is Active.
+func (m *Member) raiseChangeCount(count uint64) *Member {
+	if m.State == Active || count <= m.ChangeCount {
+		return m
+	}
+	row := *m
+	row.ChangeCount = count
 	return &row
 }
 

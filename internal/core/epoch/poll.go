@@ -56,6 +56,8 @@ type PollResult struct {
 	Responders map[hostid.ID]Responder
 	// BootTokens holds the boot token, which may be 0, of every host that answered.
 	BootTokens map[hostid.Node]uint64
+	// ChangeCounts holds the highest change count that any responder has reported of each suspended member.
+	ChangeCounts map[hostid.Node]uint64
 	// Evidence holds the hosts against which the coordinator held evidence before it polled.
 	Evidence map[hostid.ID]bool
 	// HookAnswers holds the answers of the fence hook that the coordinator held before it polled.

@@ -45,7 +45,8 @@ func (e *Epoch) computeTable(poll *PollResult) *Epoch {
 		state := computeNextState(member.State, hasAnswered, poll.Evidence[member.ID])
 		interval := e.GetInterval(member)
 		interval.LastEligible = max(interval.LastEligible, admittedUnder[member.ID])
-		next.Members[index] = cmp.Or(responder.Description, member).copyWithState(state, interval)
+		next.Members[index] = cmp.Or(responder.Description, member).copyWithState(state, interval).
+			raiseChangeCount(poll.ChangeCounts[member.ID.Node])
 		if state != Active && state != member.State {
 			next.NeedsFollowUp = true
 		}

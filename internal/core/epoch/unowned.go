@@ -21,6 +21,8 @@ type Unowned struct {
 	Holder hostid.ID `cbor:"1,keyasint"`
 	// Offsets is sorted.
 	Offsets []block.Offset `cbor:"2,keyasint"`
+	// IsTruncated means that MaxUnownedCount may have omitted some.
+	IsTruncated bool `cbor:"3,keyasint,omitempty"`
 }
 
 // CollectOffsets returns Offsets as a set.
@@ -49,30 +51,36 @@ func (e *Epoch) CollectUnowned(holder hostid.ID) *block.Set {
 
 // recordUnowned keeps the entry of a silent member. At MaxUnownedCount it omits only offsets that are not listed yet.
 func (e *Epoch) recordUnowned(poll *PollResult) {
-	previous, remainingCount := map[hostid.ID][]block.Offset{}, MaxUnownedCount
+	previous, remainingCount := map[hostid.ID]Unowned{}, MaxUnownedCount
 	for _, entry := range e.ListUnowned() {
-		previous[entry.Holder] = entry.Offsets
+		previous[entry.Holder] = entry
 		remainingCount -= len(entry.Offsets)
 	}
-	next := []Unowned{}
+	next, listedCount, isAnswerTruncated := []Unowned{}, 0, false
 	for _, member := range e.Members {
-		offsets := previous[member.ID]
+		entry := previous[member.ID]
 		if responder, hasAnswered := poll.Responders[member.ID]; hasAnswered {
-			offsets = nil
+			listed := entry.Offsets
+			entry = Unowned{Holder: member.ID, IsTruncated: len(responder.Unowned) >= MaxUnownedCount}
 			for _, offset := range responder.Unowned {
-				if _, isListed := slices.BinarySearch(previous[member.ID], offset); isListed {
-					offsets = append(offsets, offset)
+				if _, isListed := slices.BinarySearch(listed, offset); isListed {
+					entry.Offsets = append(entry.Offsets, offset)
 				} else if remainingCount > 0 {
-					offsets, remainingCount = append(offsets, offset), remainingCount-1
+					entry.Offsets, remainingCount = append(entry.Offsets, offset), remainingCount-1
+				} else {
+					entry.IsTruncated = true
 				}
 			}
-			slices.Sort(offsets)
-			offsets = slices.Compact(offsets)
+			slices.Sort(entry.Offsets)
+			entry.Offsets = slices.Compact(entry.Offsets)
+			isAnswerTruncated = isAnswerTruncated || entry.IsTruncated
 		}
-		if len(offsets) > 0 && member.State != Fenced {
-			next = append(next, Unowned{member.ID, offsets})
+		if (len(entry.Offsets) > 0 || entry.IsTruncated) && member.State != Fenced {
+			next, listedCount = append(next, entry), listedCount+len(entry.Offsets)
 		}
 	}
+	// The offsets that this round has removed make room only in the next.
+	e.NeedsFollowUp = e.NeedsFollowUp || (isAnswerTruncated && remainingCount < MaxUnownedCount-listedCount)
 	if len(next) > 0 || e.Extensions[unownedKey] != nil {
 		e.Extensions = e.Extensions.Merge(codec.Extensions{unownedKey: codec.Encode(next)})
 	}
@@ -93,4 +101,23 @@ func (e *Epoch) takeOverForHolders(spans []block.Span) (records ring.Records, ot
 		}
 	}
 	return records, slices.Collect(remaining.Spans())
+}
+
+// omitUnlistedWhileTruncated returns only the listed addresses of spans while the list of e or of another domain
+// is truncated, because a container may hold any other. Their takeover makes room for the omitted ones.
+func (e *Epoch) omitUnlistedWhileTruncated(spans []block.Span, epochs []*Epoch) []block.Span {
+	entries := e.ListUnowned()
+	for _, other := range epochs {
+		if other.Domain != e.Domain {
+			entries = append(entries, other.ListUnowned()...)
+		}
+	}
+	if !slices.ContainsFunc(entries, func(entry Unowned) bool { return entry.IsTruncated }) {
+		return spans
+	}
+	var listed block.Set
+	for _, entry := range entries {
+		listed.AddMany(entry.Offsets)
+	}
+	return slices.Collect(listed.CopyIntersection(block.NewSet(spans...)).Spans())
 }

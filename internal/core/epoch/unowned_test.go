@@ -43,3 +43,24 @@ func TestUnownedAddressesStayListedUntilTheirHolderIsFenced(t *testing.T) {
 	h.fenceMembers(earlier)
 	require.Empty(t, h.ListUnowned())
 }
+
+func TestTruncatedListDelaysTheTakeoverOfUnlistedAddresses(t *testing.T) {
+	h, dead, holder, owner := newHistory(t, 5), createID(5), createID(1), createID(3)
+	h.assignRange(0, 100, dead)
+	h.fenceMembers(dead)
+	poll := h.createPoll()
+	poll.Responders[holder] = epoch.Responder{Unowned: block.NewSet(block.NewSpan(90, 90+epoch.MaxUnownedCount)).ToArray()}
+	poll.Responders[owner] = epoch.Responder{Unowned: []block.Offset{7}}
+	h.decideRound(poll)
+	require.Equal(t, 90, h.ring.CountOwned(dead))
+	require.False(t, h.NeedsFollowUp, "the list is full")
+
+	h.decideRound(h.createPoll(owner))
+	require.Equal(t, 90, h.ring.CountOwned(dead), "the silent member's entry is still truncated")
+
+	poll = h.createPoll()
+	poll.Responders[owner] = epoch.Responder{Unowned: []block.Offset{7}}
+	h.decideRound(poll)
+	require.Equal(t, owner, h.ring.Lookup(7).Owner)
+	require.Zero(t, h.ring.CountOwned(dead))
+}

@@ -40,6 +40,8 @@ const (
 	FeatureEndedReservations = Feature(Version5)
 	// FeatureLoggedClaims makes a host log a static request for another host's address before it asks that host.
 	FeatureLoggedClaims = Feature(Version5)
+	// FeatureRecordedCounts records the change count of a suspended member in its row, instead of relaying it to the fleet.
+	FeatureRecordedCounts = Feature(Version5)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -1,9 +1,8 @@
 // Package changecount makes the fleet remember how many changes each host's allocator has
 // synced. A host whose disk holds fewer has an old copy of its state.
 //
-// A host sends each count to its neighbors only. When such a link ends, the neighbor relays the count
-// to the whole fleet, so any connected host has it before the next boot. The host also sends the
-// fleet a count at long intervals, because its neighbors may fail or be restored together with it.
+// A host sends each count to three neighbors, its keepers. When such a link ends, the keeper passes the count to its own
+// neighbors, and no further. The rounds of package membership make the fleet remember it.
 package changecount
 
 import (
@@ -31,10 +30,6 @@ const (
 	saveInterval = 500 * time.Millisecond
 	// syncDelay lets a busy host's next change sync those counts. A sync of their own would delay that change.
 	syncDelay = 200 * time.Millisecond
-	// periodicInterval replaces sendInterval for the counts that their own hosts send to the fleet.
-	periodicInterval = time.Second
-	// A host does that periodicDelayPerMember for each member after a change, so the fleet sends 10 a second.
-	periodicDelayPerMember = 100 * time.Millisecond
 )
 
 // SyncLog calls done on the loop once the log is durable up to sequence, or cannot become so.
@@ -48,45 +43,53 @@ type countReport struct {
 	// OwnCount is the sender's, and is not relayed while the link lasts.
 	OwnCount uint64       `cbor:"1,keyasint,omitempty"`
 	Relayed  countsByNode `cbor:"2,keyasint,omitempty"`
-	// NeedsTable asks for every count that the receiver has relayed.
-	NeedsTable bool `cbor:"3,keyasint,omitempty"`
-	// Periodic is Relayed for counts that are not urgent.
-	Periodic countsByNode `cbor:"4,keyasint,omitempty"`
+	fleetReport
 }
 
-// Table publishes the host's own count, and holds the highest known count of every other host.
+// Host is what a Table needs from the other components.
+type Host struct {
+	// ListKeepers returns the neighbors that the host would ask first after a reboot.
+	ListKeepers func() []hostid.Node
+	// MarkStale is called if a peer has a higher count of this host than its log.
+	MarkStale func(reason string)
+	// HandleChange is called after a higher own count has been synced.
+	HandleChange func()
+	SyncLog      SyncLog
+}
+
+// Table publishes the host's own count, and holds the highest count that it has received of each other host.
 type Table struct {
 	environment *env.Environment
 	network     messaging.Network
 	state       *replica.Replica
 	local       *allocator.Allocator
-	syncLog     SyncLog
-	markStale   func(reason string)
+	host        Host
 	self        hostid.Node
+	fleet       *fleetRelay
 
 	isCounting, isTransferPosted bool
 	// syncedCount is the own count that is durable before any later frame leaves the host.
 	syncedCount uint64
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
-	unrelayed                       map[hostid.Node]bool
-	unsent, unsentPeriodic, unsaved countsByNode
+	unrelayed       map[hostid.Node]bool
+	unsent, unsaved countsByNode
 
-	publishTask, relayTask, periodicTask, saveTask *throttledTask
-	fleetTask                                      *env.Task
+	publishTask, relayTask, saveTask *throttledTask
 }
 
-// New returns a table that is idle until Start. It calls markStale if a peer has a higher count of this host than local.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, syncLog SyncLog, markStale func(reason string)) *Table {
+// New returns a table that is idle until Start.
+func New(
+	environment *env.Environment, network messaging.Network, state *replica.Replica, local *allocator.Allocator, host Host,
+) *Table {
 	t := &Table{
-		environment: environment, network: network, state: state, local: local, syncLog: syncLog, markStale: markStale,
-		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsentPeriodic: countsByNode{}, unsaved: countsByNode{},
+		environment: environment, network: network, state: state, local: local, host: host,
+		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsaved: countsByNode{},
 	}
 	t.publishTask = newThrottledTask(environment, sendInterval, t.publishOwnCount)
 	t.relayTask = newThrottledTask(environment, sendInterval, t.sendRelayedCounts)
-	t.periodicTask = newThrottledTask(environment, periodicInterval, t.sendPeriodicCounts)
-	t.fleetTask = env.NewTask(environment, func() { t.queuePeriodicCount(t.self, t.syncedCount) })
 	t.saveTask = newThrottledTask(environment, saveInterval, t.saveCounts)
+	t.fleet = newFleetRelay(t)
 	return t
 }
 
@@ -95,7 +98,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 func (t *Table) Start(self hostid.Node, isConfirmed bool) {
 	t.self = self
 	messaging.Register(t.network, messaging.KindChangeCounts, t.handleReport)
-	t.network.Subscribe(messaging.Observer{Synchronized: t.requestTable, ReachabilityChanged: t.relayIfUnlinked})
+	t.network.Subscribe(messaging.Observer{Synchronized: t.exchangeCounts, ReachabilityChanged: t.relayIfUnlinked})
 	if isConfirmed {
 		t.MarkConfirmed()
 	} else {
@@ -116,11 +119,11 @@ func (t *Table) MarkConfirmed() {
 func (t *Table) publishOwnCount() {
 	t.local.WatchChangeCount(t.publishTask.scheduleRun)
 	count, sequence := t.local.GetChangeCount()
-	t.syncLog(sequence, func(err error) {
+	t.host.SyncLog(sequence, func(err error) {
 		if err != nil {
 			t.publishTask.scheduleRun()
 		} else {
-			t.sendOwnCount(count)
+			t.sendOwnCount(count, t.host.ListKeepers())
 		}
 	})
 }
@@ -137,32 +140,49 @@ func (t *Table) PublishTransfer() {
 		t.isTransferPosted = false
 		count, sequence := t.local.GetChangeCount()
 		t.environment.Log.RaiseBarrierTo(sequence)
-		t.sendOwnCount(count)
+		t.sendOwnCount(count, t.listNeighbors())
 	})
 }
 
-func (t *Table) sendOwnCount(count uint64) {
-	if count > t.syncedCount {
-		t.syncedCount = count
-		t.sendToNeighbors(countReport{OwnCount: count})
-		t.fleetTask.ScheduleWithin(periodicDelayPerMember * time.Duration(t.state.CountMembers()))
+func (t *Table) sendOwnCount(count uint64, recipients []hostid.Node) {
+	if count <= t.syncedCount {
+		return
+	}
+	t.syncedCount = count
+	if t.fleet.isNeeded() {
+		recipients = t.listNeighbors()
+		t.fleet.scheduleOwnCount()
+	}
+	t.sendReport(recipients, countReport{OwnCount: count})
+	t.host.HandleChange()
+}
+
+func (t *Table) sendReport(recipients []hostid.Node, message countReport) {
+	for _, node := range recipients {
+		t.network.Send(node, messaging.KindChangeCounts, message)
 	}
 }
 
-func (t *Table) sendToNeighbors(message countReport) {
+func (t *Table) listNeighbors() (nodes []hostid.Node) {
 	for _, peer := range t.network.Neighbors() {
-		t.network.Send(peer.Node, messaging.KindChangeCounts, message)
+		nodes = append(nodes, peer.Node)
 	}
+	return nodes
 }
 
 func (t *Table) isNeighbor(node hostid.Node) bool {
 	return slices.ContainsFunc(t.network.Neighbors(), func(peer messaging.Peer) bool { return peer.Node == node })
 }
 
-// requestTable fetches the counts that were relayed while the two hosts may have been apart.
-func (t *Table) requestTable(peer messaging.Peer) {
-	if t.isNeighbor(peer.Node) {
-		t.network.Send(peer.Node, messaging.KindChangeCounts, countReport{NeedsTable: true})
+// exchangeCounts tells a new neighbor, which may become a keeper, the counts of both hosts.
+func (t *Table) exchangeCounts(peer messaging.Peer) {
+	switch {
+	case !t.isNeighbor(peer.Node):
+	case t.fleet.isNeeded():
+		t.fleet.requestTable(peer.Node)
+	default:
+		report := countReport{OwnCount: t.syncedCount, Relayed: countsByNode{peer.Node: t.counts[peer.Node]}}
+		t.network.Send(peer.Node, messaging.KindChangeCounts, report)
 	}
 }
 
@@ -171,20 +191,12 @@ func (t *Table) handleReport(from hostid.Node, message *countReport) error {
 		t.unrelayed[from] = true
 		t.relayIfUnlinked(from)
 	}
+	if t.fleet.isNeeded() {
+		t.fleet.forwardReport(from, message)
+		return nil
+	}
 	for node, count := range message.Relayed {
-		t.RelayCount(node, count)
-	}
-	for node, count := range message.Periodic {
-		if t.mergeRelayed(node, count) {
-			t.queuePeriodicCount(node, count)
-		}
-	}
-	if message.NeedsTable {
-		relayed := maps.Clone(t.counts)
-		maps.DeleteFunc(relayed, func(node hostid.Node, _ uint64) bool {
-			return node != from && (t.unrelayed[node] || !t.state.HasPeer(node))
-		})
-		t.network.Send(from, messaging.KindChangeCounts, countReport{OwnCount: t.syncedCount, Relayed: relayed})
+		t.raiseCount(node, count)
 	}
 	return nil
 }
@@ -198,7 +210,7 @@ func (t *Table) GetCount(node hostid.Node) uint64 {
 	return t.counts[node]
 }
 
-// RelayCount tells the fleet that node has synced count changes, unless it has been told.
+// RelayCount tells the neighbors that node has synced count changes, unless they have been told.
 func (t *Table) RelayCount(node hostid.Node, count uint64) {
 	if t.mergeRelayed(node, count) {
 		t.unsent[node] = count
@@ -215,16 +227,6 @@ func (t *Table) mergeRelayed(node hostid.Node, count uint64) bool {
 	return true
 }
 
-func (t *Table) queuePeriodicCount(node hostid.Node, count uint64) {
-	t.unsentPeriodic[node] = count
-	t.periodicTask.scheduleRun()
-}
-
-func (t *Table) sendPeriodicCounts() {
-	t.sendToNeighbors(countReport{Periodic: t.unsentPeriodic})
-	t.unsentPeriodic = countsByNode{}
-}
-
 func (t *Table) relayIfUnlinked(node hostid.Node) {
 	if t.unrelayed[node] && !t.isNeighbor(node) {
 		t.RelayCount(node, t.counts[node])
@@ -232,8 +234,27 @@ func (t *Table) relayIfUnlinked(node hostid.Node) {
 }
 
 func (t *Table) sendRelayedCounts() {
-	t.sendToNeighbors(countReport{Relayed: t.unsent})
+	t.sendReport(t.listNeighbors(), countReport{Relayed: t.unsent})
+	for _, node := range slices.Sorted(maps.Keys(t.unsent)) {
+		t.sendReport(t.listBorrowedVoters(node), countReport{Relayed: countsByNode{node: t.unsent[node]}})
+	}
 	t.unsent = countsByNode{}
+}
+
+// listBorrowedVoters returns the other voters that the domain of node has borrowed. Its keepers
+// may all belong to other domains, so that only these voters can bring its count to a round.
+func (t *Table) listBorrowedVoters(node hostid.Node) (voters []hostid.Node) {
+	for _, newest := range t.state.Epochs() {
+		if t.fleet.isNeeded() || len(newest.ListNodeMembers(node)) == 0 {
+			continue
+		}
+		for _, voter := range newest.Voters {
+			if voter.Domain != newest.Domain && voter.Node != t.self {
+				voters = append(voters, voter.Node)
+			}
+		}
+	}
+	return voters
 }
 
 // raiseCount reports whether count is a new highest count of another host.
@@ -244,7 +265,7 @@ func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 	}
 	if node == t.self {
 		t.environment.Counters.Increment("changecount.stale_state_proved")
-		t.markStale(fmt.Sprintf("a peer knows of %d allocations, releases and transfers of this host, but the log has %d", count, knownCount))
+		t.host.MarkStale(fmt.Sprintf("a peer knows of %d allocations, releases and transfers of this host, but the log has %d", count, knownCount))
 		return false
 	}
 	t.counts[node], t.unsaved[node] = count, count
@@ -256,7 +277,7 @@ func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 func (t *Table) saveCounts() {
 	sequence := t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unsaved))
 	t.unsaved = countsByNode{}
-	t.environment.AfterFunc(syncDelay, func() { t.syncLog(sequence, func(error) {}) })
+	t.environment.AfterFunc(syncDelay, func() { t.host.SyncLog(sequence, func(error) {}) })
 }
 
 // Restore replays an EntryPeerCounts.

@@ -31,7 +31,7 @@ func TestInheritedAddressIsProtectedBeforeARoundHasListedIt(t *testing.T) {
 	holder.ExcludeFromLedger()
 	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, offset))
+	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, offset), "which a container has")
 }
 
 func TestTakeoverInAnotherSiteProtectsEveryInheritedAddress(t *testing.T) {
@@ -50,7 +50,13 @@ func TestTakeoverInAnotherSiteProtectsEveryInheritedAddress(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.NoError(t, checkUnavailable(cluster, first))
 	require.NoError(t, checkUnavailable(cluster, first+epoch.MaxUnownedCount-1))
-	knownbug.ExpectFailure(t, "N294", checkUnavailable(cluster, first+epoch.MaxUnownedCount))
+	require.NoError(t, checkUnavailable(cluster, first+epoch.MaxUnownedCount))
+
+	cluster.Heal()
+	sites[0][3].Start()
+	cluster.RequireWithin(5*time.Minute, cluster.ExplainStrandedSpace)
+	cluster.RunFor(time.Minute)
+	require.Empty(t, holder.Node.Allocator.ListUnowned())
 }
 
 // The guard passes, because the operator's ring lacks the grant. The takeover follows the donor's return.

@@ -43,6 +43,11 @@ func (m *Membership) WatchAdoptedRanges(countAdopted func(block.Span) int) {
 	m.staleness.countAdopted = countAdopted
 }
 
+// HasLostRange reports whether the loss of an adopted address has made this process mark the host stale.
+func (m *Membership) HasLostRange() bool {
+	return m.identity.StaleReason != "" && m.identity.StaleReason == m.staleness.lossReason
+}
+
 // ConfirmLostRanges marks the host stale if it has lost an adopted address, and no epoch has explained that.
 func (m *Membership) ConfirmLostRanges() { m.staleness.confirmLostRanges() }
 

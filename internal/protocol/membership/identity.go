@@ -48,6 +48,8 @@ type identityRecord struct {
 	Inherited []hostid.ID `cbor:"17,keyasint,omitempty"`
 	// BootToken is random, and changes with each reboot. It is 0 until the first.
 	BootToken uint64 `cbor:"20,keyasint,omitempty"`
+	// AnsweredCount is the host's change count at its first answer under AnsweredEpoch.
+	AnsweredCount uint64 `cbor:"21,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -256,7 +258,7 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 		result.Responder.Description = describePeer(k.self, result.ID)
 	}
 	if k.AnsweredEpoch < polled.Number {
-		k.AnsweredEpoch = polled.Number
+		k.AnsweredEpoch, k.AnsweredCount = polled.Number, k.getOwnChangeCount()
 		k.unreported.recordFirstAnswer(k.ID, polled.Number)
 		// A pending export can end through a later record that does not name this host.
 		k.unreported.addRecords(k.exports.listPending())

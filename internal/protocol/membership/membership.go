@@ -83,9 +83,10 @@ func (m *Membership) Subscribe(observer func()) {
 func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
 func (m *Membership) handleChange(change replica.Change) {
-	if !m.isRunning() || m.staleness.detectStaleRecords(change) || m.staleness.detectLostRanges(change) {
+	if !m.isRunning() || m.staleness.detectStaleRecords(change) {
 		return
 	}
+	m.staleness.recordLostRanges(change)
 	m.unreported.recordChange(change)
 	if len(change.Changed) > 0 {
 		m.exports.completeExports()
@@ -132,10 +133,7 @@ func (m *Membership) handleConnected(peer messaging.Peer) {
 	m.domains.scheduleVoterReplacements(peer.Site)
 }
 
-func (m *Membership) handleSynchronized(messaging.Peer) {
-	m.staleness.confirmLostRanges()
-	m.MarkSynchronized()
-}
+func (m *Membership) handleSynchronized(messaging.Peer) { m.MarkSynchronized() }
 
 // MarkSynchronized lets a host that has never had an identity take one. The caller
 // knows that the replica includes the cluster's current state.

@@ -168,6 +168,8 @@ type answer struct {
 	ExportTokens    []uint64 `cbor:"14,keyasint,omitempty"`
 	HasExportTokens bool     `cbor:"15,keyasint,omitempty"`
 	BootToken       uint64   `cbor:"20,keyasint,omitempty"`
+	// ChangeCounts holds the counts of suspended members that exceed those in their rows.
+	ChangeCounts map[hostid.Node]uint64 `cbor:"21,keyasint,omitempty"`
 }
 
 func (a *answer) checkFields(from hostid.Node, blockSize uint32) error {

@@ -27,10 +27,11 @@ const (
 // notifier is the sender's state of the notices to one domain.
 type notifier struct {
 	domainScope
-	identity  *identityKeeper
-	scheduler *scheduler
-	health    *healthTracker
-	split     *splitDetector
+	identity   *identityKeeper
+	scheduler  *scheduler
+	health     *healthTracker
+	split      *splitDetector
+	countRound *countRoundRequester
 
 	retry           *retry
 	descriptionTask *env.Task
@@ -93,6 +94,7 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 	maps.DeleteFunc(n.declarations, func(id hostid.ID, _ time.Duration) bool { return !canHoldEvidence(newest, id) })
 	n.reportState = reportState{reportTask: n.reportTask}
 	n.scheduleDescription(0)
+	n.countRound.postponeRequest()
 	switch message := n.buildNotice(); {
 	case message == nil:
 		n.retry.Cancel()
@@ -152,6 +154,7 @@ func (n *notifier) recordRoundRequest() {
 	reports.earliestReport = n.environment.Now() + computeBackoff(domainReportDelay, reports.requestCount, maxDomainReportDelay)
 	n.scheduleDescription(computeBackoff(noticeRetryDelay, reports.requestCount, maxRetryDelay))
 	reports.requestCount++
+	n.countRound.postponeRequest()
 }
 
 func (n *notifier) hasOutdatedRow() bool {

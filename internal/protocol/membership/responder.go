@@ -43,6 +43,7 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
 	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.BootToken
+	reply.ChangeCounts = r.collectUnrecordedCounts(newest)
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}

@@ -75,6 +75,7 @@ func (c *coordinator) startRound() {
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
 	r.exports.pendingTokens, r.result.BootTokens = make(map[hostid.ID][]uint64), make(map[hostid.Node]uint64)
+	r.result.ChangeCounts = make(map[hostid.Node]uint64)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
 	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
@@ -165,6 +166,9 @@ func (r *round) recordAnswer(from hostid.Node, message *answer) {
 	delete(r.awaited, from)
 	for _, node := range message.Suspects {
 		r.suspected[node] = true
+	}
+	for node, count := range message.ChangeCounts {
+		r.result.ChangeCounts[node] = max(r.result.ChangeCounts[node], count)
 	}
 	addToPollResult(&r.result, message.Host, message.Writes)
 	r.exports.recordAnswer(message)

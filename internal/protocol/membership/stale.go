@@ -55,42 +55,40 @@ type staleDetector struct {
 	exports  *exporter
 
 	countAdopted func(block.Span) int
-	// unconfirmed is a loss of identity unconfirmedID that may instead follow a
-	// takeover whose epoch has not arrived yet.
-	unconfirmed   string
-	unconfirmedID hostid.ID
+	// lossReason describes a range that lossID has lost since the boot.
+	lossReason string
+	lossID     hostid.ID
+	// isLossProven means that no later epoch can explain the loss as a takeover.
+	isLossProven bool
 }
 
-// detectLostRanges marks the host stale, and returns true, if change gives an
-// adopted address to another host. Only the owner or a takeover can do that.
-func (s *staleDetector) detectLostRanges(change replica.Change) bool {
+// recordLostRanges notes if change gives an adopted address to another host. Only the owner or a takeover can do that.
+func (s *staleDetector) recordLostRanges(change replica.Change) {
 	if s.countAdopted == nil || len(change.Conflicts) > 0 {
-		return false
+		return
 	}
 	self := s.identity.getNewestOwnerID()
-	if newest := s.replica.Epoch(self.Domain); newest == nil || newest.IsFencedOrRetired(self) {
-		return false
+	newest := s.replica.Epoch(self.Domain)
+	if newest == nil || newest.IsFencedOrRetired(self) {
+		return
 	}
 	for _, record := range change.Changed {
 		closed := s.identity.findClosedIdentity(record.Owner.Domain)
 		isOwner := record.Owner == self || (closed != nil && record.Owner == closed.ID)
-		if isOwner || record.Author == self || s.countAdopted(record.Span) == 0 {
-			continue
+		if !s.isLossProven && !isOwner && record.Author != self && s.countAdopted(record.Span) > 0 {
+			addresses := s.replica.Plan().FormatSpan(record.Span)
+			s.lossReason = fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, addresses)
+			s.isLossProven = record.Version.Generation <= newest.Generation
+			s.lossID = self
 		}
-		reason := fmt.Sprintf("%s owns addresses in %s through a grant that the log lacks", record.Owner, s.replica.Plan().FormatSpan(record.Span))
-		if record.Version.Generation <= s.replica.Epoch(self.Domain).Generation {
-			s.identity.markStale(reason)
-			return true
-		}
-		s.unconfirmed, s.unconfirmedID = reason, self
 	}
-	return false
 }
 
-// confirmLostRanges runs when the epochs are complete, and would show a takeover.
+// confirmLostRanges runs at the confirmation, when the epochs would show a takeover, and no other proof has arrived.
+// The host's donor may equally have an old disk, so the state counts as confirmed, and passes its allocations on.
 func (s *staleDetector) confirmLostRanges() {
-	if s.unconfirmed != "" && s.unconfirmedID == s.identity.getAdmittedID() && s.isRunning() {
-		s.identity.markStale(s.unconfirmed)
+	if s.lossReason != "" && (s.isLossProven || s.lossID == s.identity.getAdmittedID()) && s.isRunning() {
+		s.identity.markStale(s.lossReason)
 	}
 }
 
@@ -112,6 +110,9 @@ func (s *staleDetector) detectStaleTable(newest *epoch.Epoch) bool {
 }
 
 func (s *staleDetector) findUnloggedAction(newest *epoch.Epoch, member *epoch.Member) string {
+	if member.ChangeCount > s.getOwnChangeCount() {
+		return "an allocation, release or transfer"
+	}
 	logged := s.identity.identityRecord
 	switch closed := s.identity.findClosedIdentity(newest.Domain); {
 	case member.ID == logged.ID:

@@ -137,7 +137,9 @@ func TestAdoptedRangeMayNameOnlyTheCurrentOrTheClosedIdentity(t *testing.T) {
 		h, records := newMockHost(t), createExportRequest(peerID, 110).Writes[0].Exports
 		h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID})
 		h.identity.Closed, h.staleness.countAdopted, records[0].Owner = []closedIdentity{{ID: closedID}}, block.Span.Count, owner
-		require.Equal(t, expected, h.staleness.detectLostRanges(replica.Change{MergeResult: ring.MergeResult{Changed: records}}), owner)
+		h.staleness.recordLostRanges(replica.Change{MergeResult: ring.MergeResult{Changed: records}})
+		h.ConfirmLostRanges()
+		require.Equal(t, expected, h.StaleReason() != "", owner)
 	}
 }
 
@@ -150,7 +152,9 @@ func TestLossOfAnAdoptedRangeWithAnotherExplanationIsNotStale(t *testing.T) {
 		h, change := newMockHost(t), replica.Change{MergeResult: ring.MergeResult{Changed: createExportRequest(peerID, 110).Writes[0].Exports}}
 		h.staleness.countAdopted = block.Span.Count
 		explainLoss(h, &change)
-		require.False(t, h.staleness.detectLostRanges(change), name)
+		h.staleness.recordLostRanges(change)
+		h.ConfirmLostRanges()
+		require.Empty(t, h.StaleReason(), name)
 	}
 }
 

@@ -98,6 +98,8 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
 	d.notices.descriptionTask = m.newTask(d.notices.requestDescription)
 	d.notices.reportTask = m.newTask(d.notices.reportUnreachable)
+	d.notices.countRound = &countRoundRequester{domainScope: scope, identity: m.identity}
+	d.notices.countRound.task = m.newTask(d.notices.countRound.sendRequest)
 	d.notices.declarations = make(map[hostid.ID]time.Duration)
 	d.split.task = m.newTask(d.split.pollVoters)
 	d.hook.task, d.hook.fenceHook = m.newTask(d.hook.runFenceHook), &m.fenceHook

@@ -58,14 +58,19 @@ func (n *Node) BuildInheritance() Inheritance {
 	inheritance := Inheritance{Node: n.stored.Node}
 	phase := n.Verifier.Progress().Phase
 	wasProvisional := n.stored.ProvisionalBoot != 0 && n.stored.ProvisionalBoot == n.config.Boot
-	// Without the runtime directory, only a clone's endpoint distinguishes an original from a backup of this boot.
-	wasDisplaced := n.stored.ConfirmedBoot != 0 && n.stored.ConfirmedBoot == n.config.Boot && (n.Verifier.HasLostItsRow() || n.Verifier.SupersededReason() != "")
-	if !phase.AllowsAllocation() && !wasProvisional && !wasDisplaced {
+	// Without the runtime directory, an original equals a backup of this boot. Undoing a release is the lesser harm.
+	wasConfirmed := !phase.AllowsAllocation() && n.stored.ConfirmedBoot != 0 && n.stored.ConfirmedBoot == n.config.Boot
+	if !phase.AllowsAllocation() && !wasProvisional && !wasConfirmed {
 		return inheritance
 	}
-	isOriginal := (phase == verification.Confirmed || wasDisplaced) && n.Verifier.SupersededReason() == ""
+	isOriginal := wasConfirmed || (phase == verification.Confirmed && n.Verifier.SupersededReason() == "")
 	allocations, _ := n.Allocator.ListAllocations()
 	for _, allocation := range allocations {
+		// An image has released such an address, which may have another container by now.
+		isLost := n.Membership.HasLostRange() && n.Replica.Ring().Lookup(allocation.Offset).Owner.Node != n.stored.Node
+		if isLost && (n.config.Boot == 0 || allocation.Boot != n.config.Boot) {
+			continue
+		}
 		if isOriginal || allocation.Boot == n.config.Boot {
 			address := n.Allocator.Plan().ToAddress(allocation.Offset)
 			inheritance.Allocations = append(inheritance.Allocations, InheritedAllocation{allocation.ID, address, allocation.Boot, allocation.Attributes})

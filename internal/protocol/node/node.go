@@ -136,7 +136,10 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica)
-	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, config.SyncLog, n.Membership.MarkStale)
+	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, changecount.Host{
+		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog,
+		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound,
+	})
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
 	n.Membership.SetChangeCounts(n.ChangeCounts)
 	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[n.config.Site] != "" })

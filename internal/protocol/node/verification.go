@@ -56,7 +56,6 @@ func (n *Node) handlePhaseChange() {
 
 func (n *Node) handleVerificationChange() {
 	if n.Verifier.Progress().Phase == verification.Confirmed {
-		// A witness may have pushed the proof after its comparison.
 		n.Membership.ConfirmLostRanges()
 		// From now on, a lost range may equally follow from another host's old disk.
 		n.Membership.WatchAdoptedRanges(nil)

@@ -127,9 +127,9 @@ func computePosition(node hostid.Node, cycleIndex int) uint64 {
 	return xxh3.HashSeed(buffer[:], uint64(cycleIndex))
 }
 
-// ListAdjacentNodes returns the active members that precede and follow this host on a cycle of its site.
+// ListAdjacentNodes returns the active members that follow and precede this host on each cycle of its site.
 // Each has a link to the host whenever both run and reach each other.
-func (o *Overlay) ListAdjacentNodes() (adjacent []hostid.Node) {
+func (o *Overlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
 	for cycleIndex := range cycleCount {
 		var active []hostid.Node
 		cycle := &walk{epochs: o.state.ListPeerEpochs(), site: o.self.Site, cycleIndex: cycleIndex, start: computePosition(o.self.Node, cycleIndex), excluded: o.self.Node}
@@ -139,10 +139,35 @@ func (o *Overlay) ListAdjacentNodes() (adjacent []hostid.Node) {
 			}
 		}
 		if len(active) > 0 {
-			adjacent = append(adjacent, active[0], active[len(active)-1])
+			successors, predecessors = append(successors, active[0]), append(predecessors, active[len(active)-1])
 		}
 	}
-	return adjacent
+	return successors, predecessors
+}
+
+// ListKeepers returns the neighbor that follows this host on each cycle of its site, which it dials
+// first after a reboot. Unless those are cycleCount different members, it returns every neighbor.
+func (o *Overlay) ListKeepers() (keepers []hostid.Node) {
+	var neighbors, local []hostid.Node
+	for _, peer := range o.Neighbors() {
+		neighbors = append(neighbors, peer.Node)
+		if peer.Site == o.self.Site && o.state.HasPeer(peer.Node) {
+			local = append(local, peer.Node)
+		}
+	}
+	for cycleIndex := range min(cycleCount, len(local)) {
+		start := computePosition(o.self.Node, cycleIndex)
+		successor := slices.MinFunc(local, func(first, second hostid.Node) int {
+			return cmp.Compare(computePosition(first, cycleIndex)-start, computePosition(second, cycleIndex)-start)
+		})
+		if !slices.Contains(keepers, successor) {
+			keepers = append(keepers, successor)
+		}
+	}
+	if len(keepers) < cycleCount {
+		return neighbors
+	}
+	return keepers
 }
 
 // iterateSuccessors yields each member with its rank, nearest first.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -21,8 +22,8 @@ func enqueueRequest(cluster *simulator.Cluster, host *simulator.Host, done func(
 }
 
 // allocateAfterSearches returns the result of a start that comes 5 s after searchDuration of refused ones.
-func allocateAfterSearches(t *testing.T, seed uint64, searchDuration time.Duration) (result error) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 8, 8, 8)
+func allocateAfterSearches(t *testing.T, options simulator.Options, searchDuration time.Duration) (result error) {
+	cluster, sites := simulator.NewBootstrapped(t, options, 8, 8, 8)
 	fillEvenly(t, cluster)
 	cluster.Network.CPUShare = 0.002
 	for end := cluster.Now() + searchDuration; cluster.Now() < end; cluster.RunFor(100 * time.Millisecond) {
@@ -47,16 +48,18 @@ func TestOverloadEndsWithTheSearchesThatCauseIt(t *testing.T) {
 	for seed := range uint64(128) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, allocateAfterSearches(t, seed, 20*time.Second), "a start beside free addresses, 5 s after the load has ended")
+			require.NoError(t, allocateAfterSearches(t, simulator.Options{Seed: seed}, 20*time.Second), "a start beside free addresses, 5 s after the load has ended")
 		})
 	}
 }
 
-// About one seed in 300 fails, and any change of a message selects others. So the test stops at the first.
+// At cluster version 4, whose change counts add to the load, about one seed in 300 fails.
+// Any change of a message selects others, so the test stops at the first.
 func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
 	var violation error
 	for seed := uint64(128); seed < 4096 && violation == nil; seed++ {
-		if allocateAfterSearches(t, seed, 20*time.Second) != nil && allocateAfterSearches(t, seed, 0) == nil {
+		options := simulator.Options{Seed: seed, FoundingVersion: replica.Version4}
+		if allocateAfterSearches(t, options, 20*time.Second) != nil && allocateAfterSearches(t, options, 0) == nil {
 			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
 		}
 	}

@@ -155,6 +155,7 @@ func TestSpaceIsDeferredWithoutAQuorum(t *testing.T) {
 	for _, isClone := range []bool{false, true} {
 		cluster, hosts := startCluster(t, 3)
 		booted, holder, image := hosts[1], hosts[2], hosts[1].Disk.CopyImage()
+		booted.MayRepeatVersions = true
 		cluster.Isolate(booted, holder)
 		// The two decide no epoch that the image's vote could contradict.
 		cluster.InterceptMessage = func(message *simulator.Message) {
@@ -163,8 +164,8 @@ func TestSpaceIsDeferredWithoutAQuorum(t *testing.T) {
 			}
 		}
 		holder.AllocateMany(int(cluster.Block.Size()))
+		holder.ExcludeFromLedger()
 		if isClone {
-			holder.ExcludeFromLedger()
 			booted.ExcludeFromLedger()
 			booted = booted.Clone(image)
 			booted.ExcludeFromLedger()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -80,14 +81,15 @@ func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T
 }
 
 // supersedeGrant restores a donor without its grant, and moves the address until its record
-// supersedes the recipient's. It returns an error if the recipient sets its state aside.
-func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) error {
+// supersedes the recipient's. It returns the recipient, and the offset of its allocation "unrelated".
+func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, block.Offset) {
 	cluster, hosts := startCluster(t, 5)
 	donor, recipient := hosts[3], hosts[4]
 	recipient.Reboot()
 	cluster.RunFor(time.Minute)
 	recipient.ExcludeFromLedger()
 	donor.ExcludeFromLedger()
+	donor.MayRepeatVersions = true
 	expected := recipient.Allocate("unrelated").Wait().Result
 	offset := donor.Node.Allocator.CopySpace().Ready.Minimum()
 	cluster.Isolate(donor, recipient)
@@ -105,22 +107,26 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) error {
 	if rebootsWhileCutOff {
 		recipient.MayDiscardIntactDisk = true
 		recipient.Reboot()
+		cluster.RunFor(2 * verification.PeerTimeout)
 	}
 	cluster.Heal()
 	cluster.RunFor(time.Minute)
-	if recipient.Successor != nil {
-		return errors.New("the recipient has set its current state aside")
-	}
-	require.Equal(t, expected, recipient.Allocate("unrelated").Wait().Result)
-	return nil
+	return recipient, expected
 }
 
 func TestConfirmedHostKeepsItsStateWhenAnOldDiskTakesItsAddress(t *testing.T) {
-	require.NoError(t, supersedeGrant(t, false))
+	recipient, expected := supersedeGrant(t, false)
+	require.Nil(t, recipient.Successor)
+	require.Equal(t, expected, recipient.Allocate("unrelated").Wait().Result)
 }
 
-func TestUnconfirmedHostKeepsItsStateWhenAnOldDiskTakesItsAddress(t *testing.T) {
-	knownbug.ExpectFailure(t, "N44", supersedeGrant(t, true))
+// The recipient sees what an image sees that has forgotten a grant, so it takes a new identity.
+func TestUnconfirmedHostKeepsItsAllocationsWhenAnOldDiskTakesItsAddress(t *testing.T) {
+	recipient, expected := supersedeGrant(t, true)
+	require.NotNil(t, recipient.Successor)
+	offset, isKept := listOffsetsByID(recipient.Successor)["unrelated"]
+	require.True(t, isKept)
+	require.Equal(t, expected, offset)
 }
 
 // restoreFirstSite restores site a from images that predate site b, and returns an error if one of them is confirmed.

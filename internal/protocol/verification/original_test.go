@@ -1,7 +1,6 @@
 package verification_test
 
 import (
-	"errors"
 	"maps"
 	"net/netip"
 	"slices"
@@ -194,13 +193,16 @@ func restartConfirmedHostWithoutRuntimeDirectory(t *testing.T, makeStale func(*s
 	return host.Successor
 }
 
-func TestBackupOfTheCurrentBootPassesOnNoAllocation(t *testing.T) {
+// The backup equals the original of TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint.
+func TestBackupOfTheCurrentBootHoldsAReleasedAddressWithoutReturningIt(t *testing.T) {
 	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
 		image := host.Disk.CopyImage()
 		require.NoError(t, host.Release("web").Wait().Err)
 		cluster.RunFor(10 * time.Second)
 		host.RestoreDisk(image)
 	})
+	require.ErrorIs(t, successor.Allocate("web").Wait().Err, allocator.ErrAddressInUse)
+	require.NoError(t, successor.Release("web").Wait().Err)
 	require.Empty(t, listOffsetsByID(successor))
 }
 
@@ -232,8 +234,7 @@ func TestOriginalWithoutItsRuntimeDirectoryKeepsItsAllocationsBesideARunningClon
 	require.Contains(t, listOffsetsByID(successor), "web")
 }
 
-// The image is the original, and the host has been its clone at the same endpoint. The files and the peers
-// show the same as in TestBackupOfTheCurrentBootPassesOnNoAllocation.
+// The image is the original, and the host has been its clone at the same endpoint.
 func TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint(t *testing.T) {
 	successor := restartConfirmedHostWithoutRuntimeDirectory(t, func(cluster *simulator.Cluster, host *simulator.Host) {
 		image := host.Disk.CopyImage()
@@ -241,11 +242,7 @@ func TestOriginalKeepsItsAllocationsAfterACloneAtItsEndpoint(t *testing.T) {
 		cluster.RunFor(10 * time.Second)
 		host.RestoreDisk(image)
 	})
-	var violation error
-	if _, isKept := listOffsetsByID(successor)["web"]; !isKept {
-		violation = errors.New(`the successor lacks the acknowledged allocation "web"`)
-	}
-	knownbug.ExpectFailure(t, "N217", violation)
+	require.Contains(t, listOffsetsByID(successor), "web")
 }
 
 func TestOriginalGetsItsAddressesBackFromARunningClone(t *testing.T) {
@@ -278,7 +275,7 @@ func TestOriginalAnswersARepeatedRequestAfterItsCloneHasEnded(t *testing.T) {
 	clone.CutPower()
 	successor := healOriginal(t, cluster, original, clone)
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N217", successor.Allocate(id).Wait().Err)
+	knownbug.ExpectFailure(t, "K7", successor.Allocate(id).Wait().Err, "no longer owns")
 }
 
 // cloneHostWithAddedBlock returns a cut-off original with one allocation, which is in an added block, and its ended clone.

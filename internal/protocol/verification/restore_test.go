@@ -18,9 +18,14 @@ import (
 // runForSeeds runs test on clusters whose hosts have so much space that none transfers any.
 func runForSeeds(t *testing.T, siteSizes []int, test func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host)) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	// The last two seeds run cluster version 4, which relays change counts to the fleet.
+	for seed := range uint64(6) {
+		options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/18"}
+		if seed >= 4 {
+			options.FoundingVersion = replica.Version4
+		}
 		t.Run("", func(t *testing.T) {
-			cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18"}, siteSizes...)
+			cluster, _ := simulator.NewBootstrapped(t, options, siteSizes...)
 			cluster.RunFor(time.Minute)
 			test(t, cluster, slices.Clone(cluster.Hosts))
 		})

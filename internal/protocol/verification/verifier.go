@@ -26,7 +26,7 @@ const (
 	witnessCount = 2
 	// WitnessTimeout also replaces PeerTimeout on a host that knows of no other host.
 	WitnessTimeout = time.Second
-	// RelayTimeout is the time in which the links of a host without power fail, and its neighbors relay its change count.
+	// RelayTimeout is the time in which the links of a host without power fail, and other hosts learn its change count.
 	RelayTimeout = 10 * time.Second
 )
 
@@ -82,7 +82,7 @@ type Overlay interface {
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
 	HasUnlistedSeed() bool
-	ListAdjacentNodes() []hostid.Node
+	ListAdjacentNodes() (successors, predecessors []hostid.Node)
 	OnSuperseded(handle func(by messaging.Peer))
 	ProbeClone(endpoint string, done func(isUndecided bool))
 }
@@ -113,7 +113,6 @@ type Verifier struct {
 	// formerEndpoint is the first value of previousEndpoint.
 	formerEndpoint   string
 	isAlias          func(endpoint string) bool
-	hadRow           bool
 	isProbing        bool
 	supersededReason string
 }
@@ -150,7 +149,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
 		v.previousEndpoint = progress.LastEndpoint
 	}
-	v.formerEndpoint, v.hadRow = v.previousEndpoint, v.state.HasPeer(self.Node)
+	v.formerEndpoint = v.previousEndpoint
 	v.environment.Post(func() {
 		v.probePreviousEndpoint()
 		v.updatePhase()
@@ -167,11 +166,6 @@ func (v *Verifier) findOtherEndpoint() (endpoint string) {
 		}
 	}
 	return endpoint
-}
-
-// HasLostItsRow reports whether the disk had the host at its current endpoint, and a peer's epoch has it at another.
-func (v *Verifier) HasLostItsRow() bool {
-	return v.hadRow && v.formerEndpoint == "" && v.findOtherEndpoint() != ""
 }
 
 // Progress returns the current progress.

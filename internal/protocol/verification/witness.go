@@ -65,10 +65,25 @@ func (v *Verifier) isWitnessed() bool {
 	}
 }
 
-// hasNewestCount reports whether the witnesses have the last change count that the host sent before its boot.
-// Only its former neighbors have it until their links have failed, and only a transfer's recipient may know of that transfer.
+// hasNewestCount reports whether the witnesses have had the time to learn of the host's last change before its boot. Until
+// RelayTimeout has passed, only its former neighbors have its count, and only the recipient may know of a transfer.
+// Without a quorum, few hosts besides its successors ever get that count. No request waits longer than WitnessTimeout
+// for that if an adjacent member has answered.
 func (v *Verifier) hasNewestCount() bool {
-	return len(v.overlay.ListAdjacentNodes()) == 0 || v.isDue(v.loopStartedAt-v.progress.Uptime+RelayTimeout-v.environment.Now())
+	hasAnswer := func(nodes []hostid.Node) bool {
+		return slices.ContainsFunc(v.witnesses, func(known witness) bool {
+			return known.hasAnswered && slices.Contains(nodes, known.node)
+		})
+	}
+	successors, predecessors := v.overlay.ListAdjacentNodes()
+	if len(successors) == 0 {
+		return true
+	}
+	isRelayed := v.isDue(v.loopStartedAt - v.progress.Uptime + RelayTimeout - v.environment.Now())
+	if isRelayed && hasAnswer(successors) {
+		return true
+	}
+	return (isRelayed || hasAnswer(successors) || hasAnswer(predecessors)) && v.hasElapsed(v.startedAt+WitnessTimeout)
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.

@@ -21,20 +21,22 @@ import (
 // mockOverlay is the overlay and the log of node 1. Node 6 is fenced.
 type mockOverlay struct {
 	*Verifier
-	scheduler clock.Scheduler
-	neighbors []messaging.Peer
-	confirmed []hostid.Node
-	adjacent  []hostid.Node
-	probes    []func(isUndecided bool)
+	scheduler                clock.Scheduler
+	neighbors                []messaging.Peer
+	confirmed                []hostid.Node
+	successors, predecessors []hostid.Node
+	probes                   []func(isUndecided bool)
 }
 
 var siteByNode = map[hostid.Node]string{2: "a", 3: "a", 4: "b", 5: "b", 9: "b"}
 
-func (o *mockOverlay) Subscribe(messaging.Observer)     {}
-func (o *mockOverlay) Neighbors() []messaging.Peer      { return o.neighbors }
-func (o *mockOverlay) HasUnlistedSeed() bool            { return false }
-func (o *mockOverlay) ListAdjacentNodes() []hostid.Node { return o.adjacent }
-func (o *mockOverlay) SetBoot(messaging.Boot)           {}
+func (o *mockOverlay) Subscribe(messaging.Observer) {}
+func (o *mockOverlay) Neighbors() []messaging.Peer  { return o.neighbors }
+func (o *mockOverlay) HasUnlistedSeed() bool        { return false }
+func (o *mockOverlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
+	return o.successors, o.predecessors
+}
+func (o *mockOverlay) SetBoot(messaging.Boot) {}
 func (o *mockOverlay) IsNeighborConfirmed(node hostid.Node) bool {
 	return slices.Contains(o.confirmed, node)
 }
@@ -174,18 +176,25 @@ func TestFirstWitnessRepeatsAFinishedProbeAndNothingConfirmsAClone(t *testing.T)
 	require.Equal(t, Pending, o.Progress().Phase)
 }
 
-func TestOnlyAFreshlyBootedMachineWaitsForTheRelayOfItsCount(t *testing.T) {
+func TestWaitForTheNewestCountDependsOnTheUptimeAndTheWitness(t *testing.T) {
+	const successor, predecessor, other = 2, 3, 4
 	for _, test := range []struct {
-		witness  witness
-		uptime   time.Duration
-		expected bool
+		witness          hostid.Node
+		uptime, expected time.Duration
 	}{
-		{witness{node: 2, hasAnswered: true}, 0, false},
-		{witness{node: 3, hasAnswered: true}, RelayTimeout - time.Second, false},
-		{witness{node: 3, hasAnswered: true}, RelayTimeout, true},
+		{successor, RelayTimeout, 0},
+		{predecessor, RelayTimeout, WitnessTimeout},
+		{other, RelayTimeout, WitnessTimeout},
+		{successor, 0, WitnessTimeout},
+		{predecessor, 0, WitnessTimeout},
+		{other, 3 * time.Second, RelayTimeout - 3*time.Second},
 	} {
-		o := newMockOverlay(t, []hostid.Node{1, 2, 3})
-		o.adjacent, o.witnesses, o.progress.Uptime = []hostid.Node{2}, []witness{test.witness}, test.uptime
-		require.Equal(t, test.expected, o.hasNewestCount(), "%+v", test)
+		o := newMockOverlay(t, []hostid.Node{1, successor, predecessor, other})
+		o.successors, o.predecessors = []hostid.Node{successor}, []hostid.Node{predecessor}
+		o.witnesses, o.progress = []witness{{node: test.witness, hasAnswered: true}}, Progress{Phase: Confirmed, Uptime: test.uptime}
+		for !o.hasNewestCount() {
+			require.True(t, o.scheduler.RunNext(time.Hour))
+		}
+		require.Equal(t, test.expected, o.scheduler.Now(), "%+v", test)
 	}
 }

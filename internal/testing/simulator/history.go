@@ -110,9 +110,8 @@ func (h *Host) commitEpoch(stored *epoch.Epoch) {
 	}
 }
 
-// isExcludedCopy reports whether node runs from an old disk, which a test has declared undetectable with ExcludeFromLedger.
-func (c *Cluster) isExcludedCopy(node hostid.Node) bool {
-	return slices.ContainsFunc(c.Hosts, func(host *Host) bool { return host.isExcluded && host.wasEverRolledBack() && host.ID().Node == node })
+func (c *Cluster) mayRepeatVersions(author hostid.Node) bool {
+	return slices.ContainsFunc(c.Hosts, func(host *Host) bool { return host.MayRepeatVersions && host.ID().Node == author })
 }
 
 func (h *Host) commitRecord(record ring.Record) {
@@ -121,7 +120,7 @@ func (h *Host) commitRecord(record ring.Record) {
 		if known == record {
 			return
 		}
-		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register && !c.isExcludedCopy(record.Author.Node) {
+		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register && !c.mayRepeatVersions(record.Author.Node) {
 			c.ReportViolation(Agreement, "%s stored %s, which has the version of %s", h, c.formatValue(record), c.formatValue(known))
 		}
 	}

@@ -34,6 +34,8 @@ const (
 type Host struct {
 	// MayDiscardIntactDisk exempts the host from the check that only a restored disk is found stale.
 	MayDiscardIntactDisk bool
+	// MayRepeatVersions exempts the host's records from the agreement check, for an old disk that no peer can detect.
+	MayRepeatVersions bool
 	// Config and ClockRate apply from the next start. Nil Config.Seeds selects Cluster.Seeds.
 	Config    node.Config
 	ClockRate float64

@@ -39,7 +39,7 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/membership/reportedexports.go", "if message.HasExportTokens {", "if false {"}),
 	removeRule("omit-pending-export",
 		Edit{"protocol/membership/reportedexports.go", "= message.ExportTokens", "= nil"}),
-	removeRule("omitted-export-stays-stored",
+	removeTestedRule("omitted-export-stays-stored", Test{"internal/core/epoch", "TestReleaseAndOmittedExport"},
 		Edit{"core/epoch/successor.go", " || poll.HasOmittedExport", ""}),
 	removeTestedRule("domain-is-never-defunct", Test{"internal/testing/simulator/scenario", "TestHostJoinsASiteWithoutMembersOrVoters"},
 		returnEarly("core/epoch/defunct.go", "IsDefunct(epochs []*Epoch) bool", "false")),

@@ -94,9 +94,10 @@ func TestGapDelaysNoHostThatHasAnsweredSince(t *testing.T) {
 		d.Equal(membership.NeedsNothing, d.getReport(operator, true, laterID).Missing)
 		d.waitForTakeover(operator, laterID)
 
-		d.RunFor(settleTime)
+		// The hosts' last changes cause one more round after a minute.
+		d.RunFor(time.Minute + settleTime)
 		number := getEpochNumber(operator)
-		d.RunFor(promisedTimeout)
+		d.RunFor(10 * promisedTimeout)
 		d.Equal(number, getEpochNumber(operator))
 		d.True(getEpoch(operator, destroyedID).HasState(destroyedID, epoch.Fenced))
 	})
