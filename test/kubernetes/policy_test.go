@@ -21,6 +21,10 @@ func TestChartEnforcesNetworkPoliciesAcrossSites(t *testing.T) {
 			s.nodes["a-1"].waitForOutput(policyNotice, "ringlet", "status")
 			s.waitForBlockedPairs()
 		}},
+		{"enforcer that does not start", func() {
+			s.upgradeChart("networkPolicy.enabled=true", "networkPolicy.extraArgs={--absent-flag}")
+			s.nodes["a-1"].waitForOutput("ringlet-network-policy is not healthy", "ringlet", "status")
+		}},
 		{"enforcement", func() {
 			s.upgradeChart("networkPolicy.enabled=true")
 			s.waitForRollout("--namespace", "kube-system", "daemonset/ringlet-network-policy")

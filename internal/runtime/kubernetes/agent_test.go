@@ -50,6 +50,7 @@ type fakeAPIServer struct {
 	// pods holds the items of every list of pods. A list without a field selector also has podsOfOtherNodes.
 	pods, podsOfOtherNodes string
 	refusesRecord          bool
+	networkPolicies        string
 	forbidsSecret          bool
 	forbidsBackup          bool
 	serviceCIDR            string
@@ -105,6 +106,8 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		fmt.Fprint(writer, f.node)
 	case strings.Contains(request.URL.Path, "/daemonsets/"):
 		fmt.Fprintf(writer, `{"status": {"desiredNumberScheduled": %d}}`, len(f.podStates))
+	case name == "networkpolicies":
+		fmt.Fprintf(writer, `{"items": [%s]}`, f.networkPolicies)
 	case name == "servicecidrs":
 		fmt.Fprintf(writer, `{"items": [{"spec": {"cidrs": [%q]}}]}`, f.serviceCIDR)
 	case name == "endpointslices" && request.FormValue("continue") == "":

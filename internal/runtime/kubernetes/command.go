@@ -36,7 +36,7 @@ type options struct {
 	site, siteLabel, machineIDSource  string
 	clusterID                         string
 	extraSeeds                        []string
-	hasPolicyEnforcer                 bool
+	policyEnforcer                    string
 	needsImport, allowsRouted         bool
 	runtimeDirectory, dataDirectory   string
 	dataParentDirectory               string
@@ -85,7 +85,7 @@ func NewCommand() *cobra.Command {
 	flags.StringSliceVar(&values.extraSeeds, "extra-seeds", nil, "seeds outside this Kubernetes cluster, as `HOST:PORT,...`")
 	flags.BoolVar(&values.allowsRouted, "allow-routed", false, "found the cluster as ringlet init --allow-routed does")
 	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
-	flags.BoolVar(&values.hasPolicyEnforcer, "policy-enforcer", false, "a program enforces NetworkPolicy objects, so they need no notice")
+	flags.StringVar(&values.policyEnforcer, "policy-enforcer", "none", "what enforces NetworkPolicy objects: none, external or kube-router")
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")
 	flags.StringVar(&values.recordFile, "record-file", "/etc/ringlet-cluster/"+clusterIDField, "the `file` in which the kubelet mounts the ID in --record")

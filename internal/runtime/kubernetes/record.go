@@ -133,6 +133,10 @@ func (r *clusterRecord) selectIDToStore(ctx context.Context, candidate, unconfir
 		return candidate, nil
 	}
 	backedUpID, err := r.readBackup(ctx)
+	if backedUpID != "" && backedUpID != candidate {
+		r.Logger.Warn("this key has founded a cluster before, so the nodes wait for that one; if it is gone for good, "+
+			"uninstall completely, and delete the backup", "cluster", backedUpID, "backup", r.options.recordName+"-backup")
+	}
 	if err != nil || backedUpID != "" || candidate == r.options.clusterID || (r.isFounding && unconfirmedID == "") {
 		return cmp.Or(backedUpID, candidate), err
 	}

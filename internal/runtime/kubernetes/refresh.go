@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/platform/hostnetwork"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
-	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 const (
@@ -58,22 +57,6 @@ func (a *agent) refreshMember(ctx context.Context, status api.Status) error {
 		return errRestart
 	}
 	return nil
-}
-
-// updateNotices writes what the daemon shows in `ringlet status` for the agent.
-func (a *agent) updateNotices(ctx context.Context) error {
-	var notices string
-	if !a.options.hasPolicyEnforcer {
-		hasPolicy, err := a.server.HasNetworkPolicy(ctx)
-		if err != nil {
-			return nil // The next turn repeats the request.
-		}
-		if hasPolicy {
-			notices = "the cluster has NetworkPolicy objects, but nothing enforces them; set the chart's value " +
-				"networkPolicy.enabled, or networkPolicy.externalEnforcer if another program enforces them\n"
-		}
-	}
-	return nodefs.UpdateFile(api.GetAgentNoticesPath(a.options.runtimeDirectory), []byte(notices), 0o644)
 }
 
 // restoreObjects fills an emptied ConfigMap or Secret again, and returns errRestart if another cluster is recorded.
