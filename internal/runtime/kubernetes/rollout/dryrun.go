@@ -72,7 +72,8 @@ func (p *Pod) performDryRunOnThread(ctx context.Context, run DryRun) error {
 	}
 	defer containerNamespace.Close()
 	command := run.NewRingletCommand(ctx, "daemon")
-	command.Env = append(command.Env, dryRunVariables...)
+	// The node's location record must not name the temporary state.
+	command.Env = slices.Concat(command.Env, dryRunVariables, []string{"RINGLET_LOCATION_DIR=" + p.RuntimeDirectory})
 	daemon, err := supervisor.StartProcess(command)
 	if err != nil {
 		return err
