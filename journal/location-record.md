@@ -38,6 +38,7 @@ An emptied directory on the recorded mount still gives a new identity. It equals
 - The first design wrote the record after the state file, as the mount record was. A crash between the two leaves a usable copy that the record has never named, which later passes as a successor. The record now comes first.
 - The first version let `adopt-state` create a record. Without the daemon's `--key-file` it would have created `/etc/ringlet`. Only the daemon creates one now.
 - The first version took a new identity for an empty directory at another path. The comparison below showed that correcting a mistyped `data-dir` was then refused, which is the wrong one of the two starts. The first is refused now, while the recorded directory holds the state.
+- A state on a tmpfs is not recorded unless the record is on one too, which was meant to cover the Kubernetes agent's dry run. On test nodes whose `/var/lib` is a tmpfs, the dry run overwrote the record. The chart's test of a boot without a linked disk found that. The dry run now has its own `location-dir`.
 
 ### Manifests
 

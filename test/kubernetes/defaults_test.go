@@ -41,6 +41,7 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 		{"deleted and replaced directories", c.checkDirectories},
 		{"data directory behind a symbolic link", c.checkLinkedDataDirectory},
 		{"allocation before a replaced link target is mounted", c.checkReplacedLinkTarget},
+		{"boot without the linked disk", c.checkBootWithoutLinkedDisk},
 		{"disk that is mounted while the container starts", c.checkMountDuringStart},
 		{"emptied record", func() {
 			expected := c.getRecordedClusterID()
