@@ -76,6 +76,8 @@ func locateTool(name string) string { return filepath.Dir(os.Args[0]) + "/" + na
 // startProcess starts a server that runs until Close, and returns its process ID.
 func (f *fixture) startProcess(path string, arguments ...string) (int, error) {
 	command := exec.CommandContext(f.ctx, path, arguments...)
+	// The default is in /var/lib. An older build would refuse the flag, but ignores the variable.
+	command.Env = append(os.Environ(), "RINGLET_LOCATION_DIR="+f.diskRoot)
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
