@@ -3,6 +3,7 @@ package containers
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"syscall"
@@ -185,20 +186,21 @@ func TestAddressStaysOnItsHostAfterARestart(t *testing.T) {
 				local, peer := startHostPair(t)
 				namespace, _ := publishThroughChain(t, local, "ptp", "8080")
 				address := local.listAllocations()["cni/pods/8080/eth0"]
-				writeFile(t, "/run/saved-rules", runCommand(t, "iptables-save")+"\n")
-				if isInLog {
-					replaceLegacyRestore(t, "exit 1")
-				}
-				namespace.Run("ip", "link", "delete", "eth0")
-				local.runRinglet("release", "cni/pods/8080/eth0")
-				if !isInLog {
-					// An earlier release let such an address leave the gate with its mapping.
-					waitUntil(t, "the address has passed the gate", func() bool { return local.getOverview().Kernel.GatedCount == 0 })
-				}
-				local.compactLog()
-				local.stopWithSignal(syscall.SIGTERM)
-				runCommand(t, "/usr/sbin/iptables-legacy-restore", "/run/saved-rules")
+				savedRules := runCommand(t, "iptables-save") + "\n"
 				replaceLegacyRestore(t, "exit 1")
+				if isInLog {
+					namespace.Run("ip", "link", "delete", "eth0")
+					local.runRinglet("release", "cni/pods/8080/eth0")
+					local.compactLog()
+				}
+				local.stopWithSignal(syscall.SIGTERM)
+				if !isInLog {
+					// An earlier release could leave a mapping to a free address, which the log no longer names.
+					freeAddress := netip.MustParseAddr(address).Next().String()
+					writeFile(t, "/run/saved-rules", strings.ReplaceAll(savedRules, address, freeAddress))
+					runCommand(t, "/usr/sbin/iptables-legacy-restore", "/run/saved-rules")
+					address = freeAddress
+				}
 				local.restartDaemon()
 				next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + address}
 				for range 3 {
