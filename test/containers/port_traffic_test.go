@@ -187,6 +187,20 @@ func TestLaterContainerHasASharedHostPortUntilItsDelete(t *testing.T) {
 		serveSourceAddress(t, earlier)
 		host.attachContainer(laterCall)
 		require.False(t, canConnect(router, uplinkAddress, "8080"))
+
+		t.Log("a repair keeps the order, whichever interface's name sorts first")
+		for _, call := range []pluginCall{earlierCall, laterCall} {
+			host.attachContainer(call)
+			expected := listOwnMappings(t)
+			for _, damage := range []string{
+				"nft flush ruleset",
+				`nft delete rule ip ringlet_hostports mappings handle $(nft --handle list ruleset | awk '/dnat to/ {last = $NF} END {print last}')`,
+			} {
+				runCommand(t, "sh", "-c", damage)
+				waitUntil(t, "the rules have returned", func() bool { return len(listOwnMappings(t)) == len(expected) })
+				require.Equal(t, expected, listOwnMappings(t), damage)
+			}
+		}
 		host.deleteContainer(laterCall)
 		require.True(t, canConnect(router, uplinkAddress, "8080"))
 	})

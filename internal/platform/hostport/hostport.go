@@ -64,7 +64,7 @@ type Owner struct {
 func (o Owner) SetMappings(mappings []Mapping) error {
 	// A first ADD need not list the rules.
 	mayHaveRules := o.HasRecord() || len(mappings) == 0
-	changed := slices.Concat(o.readRecord(), mappings)
+	changed := slices.Concat(o.readRecord().mappings, mappings)
 	// The record goes first, so that Repair does not restore the rules that this call deletes.
 	if err := o.removeRecord(); err != nil {
 		return err
@@ -126,13 +126,15 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 			return err
 		}
 		var expected []rule
-		for _, owner := range ListOwners(runtimeDirectory) {
-			mappings := owner.readRecord()
+		isRecorded := map[string]bool{}
+		for _, saved := range listRecords(runtimeDirectory) {
+			owner, mappings := saved.owner, saved.mappings
 			isForeign := func(mapping Mapping) bool { return !isHolder(owner.HostInterface, mapping.Container.Addr()) }
 			if IsInterfaceGone(owner.HostInterface) {
 				err = errors.Join(err, owner.removeRecord())
 			} else if !slices.ContainsFunc(mappings, isForeign) {
 				expected = append(expected, buildRules(owner.HostInterface, mappings)...)
+				isRecorded[owner.HostInterface] = len(mappings) > 0
 			}
 		}
 		abandoned, missing := selectAbandoned(listed), subtractRules(expected, listed)
@@ -141,7 +143,11 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 		for _, family := range listFamilies(expected) {
 			change.ensureBaseChains(family)
 		}
-		change.insertRules(missing)
+		if len(missing) > 0 {
+			// Only a rewrite of all recorded rules restores their precedence.
+			change.deleteRules(slices.DeleteFunc(listed, func(present rule) bool { return !isRecorded[present.group] }))
+			change.insertRules(expected)
+		}
 		return err
 	})
 	if err == nil {

@@ -1,17 +1,38 @@
 package hostport
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// recordDirectoryName has one file for each owner, with a line for each mapping. Like the rules, it lasts until a reboot.
+// recordDirectoryName has one file for each owner, with a line for the uptime and one for each mapping.
+// Like the rules, it lasts until a reboot.
 const recordDirectoryName = "port-mappings"
+
+// record is the saved argument of a SetMappings.
+type record struct {
+	owner Owner
+	// uptime is the time of the call, in nanoseconds since the boot.
+	uptime   int64
+	mappings []Mapping
+}
+
+// listRecords returns the newest record first.
+func listRecords(runtimeDirectory string) (records []record) {
+	for _, owner := range ListOwners(runtimeDirectory) {
+		records = append(records, owner.readRecord())
+	}
+	slices.SortFunc(records, func(left, right record) int { return cmp.Compare(right.uptime, left.uptime) })
+	return records
+}
 
 // ListOwners returns the owners that have a record.
 func ListOwners(runtimeDirectory string) (owners []Owner) {
@@ -33,7 +54,9 @@ func (o Owner) writeRecord(mappings []Mapping) error {
 	if len(mappings) == 0 {
 		return nil
 	}
-	var content []byte
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
+	content := append(strconv.AppendInt(nil, uptime.Nano(), 10), '\n')
 	for _, mapping := range mappings {
 		content = append(append(content, mapping.String()...), '\n')
 	}
@@ -43,9 +66,11 @@ func (o Owner) writeRecord(mappings []Mapping) error {
 	return os.WriteFile(o.getRecordPath(), content, 0o600)
 }
 
-func (o Owner) readRecord() []Mapping {
+func (o Owner) readRecord() record {
 	content, _ := os.ReadFile(o.getRecordPath()) // An unreadable record has no mappings.
-	return parseRecord(string(content))
+	uptimeText, mappingLines, _ := strings.Cut(string(content), "\n")
+	uptime, _ := strconv.ParseInt(uptimeText, 10, 64) // After an error, the record is the oldest.
+	return record{o, uptime, parseRecord(mappingLines)}
 }
 
 // parseRecord skips a last line that a full disk or a running write has left incomplete.
