@@ -38,3 +38,7 @@ They moved unchanged. They stay after the release, because `podman network reloa
 ## Cost
 
 A scan with a quarantined address makes twelve netlink dumps, which are empty on most hosts, and one more for each container of a chained `portmap`. ADD on a nearly full host did not get slower ([port-mappings.md](port-mappings.md)). A stale rule in the legacy iptables now blocks its address for as long as the programs fail, where the daemon used to give up. If a container restarts under its ID without a DEL and gets another address, the old rule of a chained `portmap` now lasts until the next scan, about 1 s, where the ADD used to remove it.
+
+## A disconnected duplicate
+
+A model acting as a tester found one more way for a port to reach the wrong container. The host that disconnects a duplicate keeps its allocation, and then routes the address to its owner, so the port led to the other holder. The disconnection now removes the mappings to the address, and the repair treats a pair whose host end is down as gone, so it does not restore them.

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/eventloop"
@@ -137,7 +138,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
 		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
-		Interfaces: isolation.NewInterfaces(i.loop.Post),
+		Interfaces: isolation.NewInterfaces(i.loop.Post, func(offset block.Offset) error { return i.runtimes.cleanup.RemoveMappings(offset) }),
 		HandleStale: func(reason string) {
 			i.staleness = savedstate.CaptureStaleness(i.node, reason)
 			close(i.stale)

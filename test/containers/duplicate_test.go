@@ -17,7 +17,7 @@ import (
 func TestDuplicateLosesItsInterfaceOnExactlyOneHost(t *testing.T) {
 	for name, network := range map[string]string{"veth": vethNetwork, "bridge": bridgeNetwork} {
 		t.Run(name, func(t *testing.T) {
-			runIsolated(t, podmanPrograms, func() { requireSingleHolder(t, network) })
+			runIsolated(t, append(podmanPrograms, "nft"), func() { requireSingleHolder(t, network) })
 		})
 	}
 }
@@ -37,7 +37,10 @@ func requireSingleHolder(t *testing.T, network string) {
 		local.waitUntilServing()
 	}
 	loser.startContainer()
+	// This is a rule of portmap's backend nftables.
+	loser.namespace.Run("nft", "add table ip cni_hostport { chain hostports { tcp dport 8080 dnat to "+loser.containerAddress+`:80 comment "web"; }; }`)
 	createDuplicate(loser.host, owner, loser.containerAddress)
+	require.NotContains(t, loser.namespace.Run("nft", "list table ip cni_hostport"), "dnat to", "the port would lead to the other container")
 	for _, local := range []*routedHost{owner, loser} {
 		require.Contains(t, local.readAlarms(), owner.containerID)
 		require.Contains(t, local.readAlarms(), loser.containerID)

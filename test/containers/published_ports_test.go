@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/platform/veth"
 )
 
 func TestPortMappingsEndWithoutADelete(t *testing.T) {
@@ -38,6 +40,10 @@ func TestPortMappingsEndWithoutADelete(t *testing.T) {
 		namespace.Run("ip", "link", "delete", "eth0")
 		waitUntil(t, "the daemon has removed the mapping", func() bool { return !hasMapping() })
 		require.Contains(t, listOwnMappings(t), "10.32.0.10:80")
+
+		t.Log("the host's end goes down, as for a duplicate")
+		runCommand(t, "ip", "link", "set", veth.FormatHostName("cni/pods/private/eth0"), "down")
+		waitUntil(t, "the daemon has removed the other mapping", func() bool { return listOwnMappings(t) == "" })
 	})
 }
 

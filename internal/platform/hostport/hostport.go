@@ -115,7 +115,7 @@ func (o Owner) CheckMappings(mappings []Mapping) error {
 	})
 }
 
-// Repair removes the mappings of each owner whose interface is gone. It restores the recorded
+// Repair removes the mappings of each owner whose interface is gone or down. It restores the recorded
 // rules that a reload of the firewall has deleted, if isHolder confirms each address of the record.
 func Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
 	var changed []Mapping
@@ -166,7 +166,8 @@ func selectAbandoned(rules []rule) []rule {
 	})
 }
 
-// IsInterfaceGone reports whether the kernel states that it has no interface called name.
+// IsInterfaceGone reports whether the kernel states that the interface called name does not exist, or is down.
+// Either deletes the route to its container, so a mapping would follow the route to the address's owner.
 func IsInterfaceGone(name string) bool {
 	request, err := unix.NewIfreq(name)
 	if err != nil || name == "" {
@@ -177,7 +178,8 @@ func IsInterfaceGone(name string) bool {
 		return false
 	}
 	defer unix.Close(descriptor)
-	return errors.Is(unix.IoctlIfreq(descriptor, unix.SIOCGIFINDEX, request), unix.ENODEV)
+	err = unix.IoctlIfreq(descriptor, unix.SIOCGIFFLAGS, request)
+	return errors.Is(err, unix.ENODEV) || (err == nil && request.Uint16()&unix.IFF_UP == 0)
 }
 
 // deleteUDPFlows makes the clients of mappings traverse the rules again. A UDP flow otherwise keeps its

@@ -119,9 +119,7 @@ func (m *staleMappings) awaitRemoval(offsets []block.Offset, plan *block.Plan) (
 	m.removal = removal
 	go func() {
 		defer close(removal.finished)
-		ctx, cancel := context.WithTimeout(m.lifetime, removalTimeout)
-		defer cancel()
-		removal.err = hostport.RemoveMappings(ctx, listAddresses(slices.Values(offsets), plan))
+		removal.err = m.removeMappings(offsets, plan)
 	}()
 	select {
 	case <-time.After(removalWaitTimeout):
@@ -132,6 +130,17 @@ func (m *staleMappings) awaitRemoval(offsets []block.Offset, plan *block.Plan) (
 		return offsets, removal.err
 	}
 	return nil, nil
+}
+
+// RemoveMappings removes the port mappings to the addresses of offset, whose container has been disconnected.
+func (q *Queue) RemoveMappings(offset block.Offset) error {
+	return q.mappings.removeMappings([]block.Offset{offset}, q.local.Plan())
+}
+
+func (m *staleMappings) removeMappings(offsets []block.Offset, plan *block.Plan) error {
+	ctx, cancel := context.WithTimeout(m.lifetime, removalTimeout)
+	defer cancel()
+	return hostport.RemoveMappings(ctx, listAddresses(slices.Values(offsets), plan))
 }
 
 func (m *staleMappings) setNotice(addressCount int, cause error) {
