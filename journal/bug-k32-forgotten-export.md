@@ -17,3 +17,7 @@ The campaign found that case in 2 of 30,000 schedules at commit 39cc9c3, seeds 3
 **Test.** `TestImageThatLacksAnExportThatOnlyOneVoterHoldsIsStale`, and the model's rule `relay_export_count`. The two scenarios in which a round discards such an export required that the restored donor serves. They now run at cluster version 3, where that still happens. `TestDonorThatHasLostAnExportNeverServes` runs both histories at version 4, and requires that the donor is replaced. In the one without a quorum it checks no recovery: the donor's old identity was fenced but not retired within 30 s, probably because of N218.
 
 **Cost.** A few bytes per export, and one relay per export that takes over 0.3 s.
+
+## Cluster version 5
+
+Clusters below version 4 no longer run. From version 5 the voter passes the count only to its neighbors, and the round after the donor's suspension [records it](change-counts.md). So one more case remains: no neighbor of the donor received the count, the image is confirmed before that round by hosts that are neither such voters nor their neighbors, and it then misses the next round. [Boot round](boot-round.md) names a rule that may end every case.

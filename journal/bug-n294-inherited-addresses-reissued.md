@@ -14,12 +14,11 @@
 
 - The addresses are reclaimed before the original has answered a round under its new identity.
 - Their owner allocates one before it has that round's epoch. [N327](bug-n327-two-holders.md) prevents that afterwards, also for an owner in another domain.
-- A domain has over 4,096 such addresses.
 
-In the last case, `reclaim` still refuses if the holder answers.
+**The limit of 4,096.** A takeover also reissued the addresses that a full list omitted. An entry now says that it is truncated, and while any domain has such an entry, rounds take over only listed addresses. Those reach their holders, which makes room for the others. A test for a full list would not do: the list shrinks while a silent holder's omitted addresses stay unlisted. A suspended holder with a truncated entry delays all other takeovers until it returns or is fenced. A running owner can still allocate an omitted address.
 
 **The campaign.** It declares a predecessor destroyed before any round has listed the addresses, if the successor is connected and serves. It withholds that evidence from a successor that is cut off, and from the fence hook. Its operator also still stops the containers whose addresses belong to a closed or another domain. Without that, 4 of 4,000 schedules with such a restore stalled, and none had a duplicate.
 
-**Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations. `TestInheritedAddressIsProtectedBeforeARoundHasListedIt` and the end of `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` are the expected failures.
+**Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations. `TestInheritedAddressIsProtectedBeforeARoundHasListedIt` is the expected failure. `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` covers the limit.
 
 **Cost.** One optional field in an answer, and an extension key of up to 20 kB that is absent from a cluster without such addresses. A holder requests one more round once it owns them. Below cluster version 4, a coordinator of an earlier release ignores the list, so `reclaim` refuses as before.

@@ -25,3 +25,7 @@
 **Test.** `TestImageThatLacksOnlyAllocationsIsStale` and the other tests of `verification/restore_test.go`, among them `TestPowerLossNeverLooksLikeARestore`; the schedule action `restore_before_allocation`; eight mutations. The remainder is the expected failure `TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale`.
 
 **Cost.** Cluster version 4: two log entries and three messages. A confirmation takes one more round trip. A busy host sends each neighbor up to four small frames a second, and each of those syncs at most once in 2 s. The fleet passes on up to 10 counts a second, in one frame per link. Each start syncs once. A new gossip link carries about 12 bytes per member in each direction. An allocation writes nothing more, because a replay counts the entries that it already has. In one simulated `fleet-split` of 450 hosts at 30% fill, a host's traffic was 654 bytes and 4.9 frames a second at cluster version 3, and 1,860 bytes and 13.3 frames at version 4. No start waited in either.
+
+## Cluster version 5
+
+The relays to the fleet are gone: see [change counts](change-counts.md) for their replacement, and for the windows that have changed.

@@ -85,6 +85,7 @@ func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T
 func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, block.Offset) {
 	cluster, hosts := startCluster(t, 5)
 	donor, recipient := hosts[3], hosts[4]
+	recipient.Config.Boot++
 	recipient.Reboot()
 	cluster.RunFor(time.Minute)
 	recipient.ExcludeFromLedger()
@@ -106,6 +107,7 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, blo
 	}
 	if rebootsWhileCutOff {
 		recipient.MayDiscardIntactDisk = true
+		recipient.Config.Boot++
 		recipient.Reboot()
 		cluster.RunFor(2 * verification.PeerTimeout)
 	}

@@ -65,7 +65,7 @@ func listCountHolders(cluster *simulator.Cluster, host *simulator.Host) func() [
 func TestRowOfASuspendedHostProvesItsImageStale(t *testing.T) {
 	t.Parallel()
 	// A site of one or two hosts borrows its other voters.
-	for _, siteSizes := range [][]int{{60}, {40, 1}, {40, 2}} {
+	for _, siteSizes := range [][]int{{60}, {150, 1}, {40, 2}} {
 		for seed := range uint64(3) {
 			cluster, _ := startSpaciousCluster(t, seed, siteSizes...)
 			restored := cluster.Hosts[len(cluster.Hosts)-1]
