@@ -41,4 +41,4 @@ A scan with a quarantined address makes twelve netlink dumps, which are empty on
 
 ## A disconnected duplicate
 
-A model acting as a tester found one more way for a port to reach the wrong container. The host that disconnects a duplicate keeps its allocation, and then routes the address to its owner, so the port led to the other holder. The disconnection now removes the mappings to the address, and the repair treats a pair whose host end is down as gone, so it does not restore them.
+A model acting as a tester found one more way for a port to reach the wrong container. The host that disconnects a duplicate keeps its allocation, and then routes the address to its owner, so the port led to the other holder. The disconnection now removes the mappings to the address and its flows, and the repair treats a pair whose host end is down as gone, so it does not restore them.

@@ -39,7 +39,11 @@ func requireSingleHolder(t *testing.T, network string) {
 	loser.startContainer()
 	// This is a rule of portmap's backend nftables.
 	loser.namespace.Run("nft", "add table ip cni_hostport { chain hostports { tcp dport 8080 dnat to "+loser.containerAddress+`:80 comment "web"; }; }`)
+	loser.namespace.Run("nft", "add table ip test { chain output { type filter hook output priority 0; ct state new; }; }")
+	loser.namespace.Run("bash", "-ec", "busybox sysctl -w net.netfilter.nf_conntrack_udp_timeout=3600; echo >/dev/udp/"+loser.containerAddress+"/7000")
+	require.Contains(t, loser.namespace.Run("cat", "/proc/net/nf_conntrack"), "dport=7000")
 	createDuplicate(loser.host, owner, loser.containerAddress)
+	require.NotContains(t, loser.namespace.Run("cat", "/proc/net/nf_conntrack"), "dport=7000")
 	require.NotContains(t, loser.namespace.Run("nft", "list table ip cni_hostport"), "dnat to", "the port would lead to the other container")
 	for _, local := range []*routedHost{owner, loser} {
 		require.Contains(t, local.readAlarms(), owner.containerID)

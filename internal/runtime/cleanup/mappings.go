@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/quarantine"
+	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/hostport"
 	"ringlet/internal/protocol/gate"
 )
@@ -132,9 +133,15 @@ func (m *staleMappings) awaitRemoval(offsets []block.Offset, plan *block.Plan) (
 	return nil, nil
 }
 
-// RemoveMappings removes the port mappings to the addresses of offset, whose container has been disconnected.
+// RemoveMappings removes the port mappings to the addresses of offset, whose container has
+// been disconnected, and then its flows, which would keep their translation.
 func (q *Queue) RemoveMappings(offset block.Offset) error {
-	return q.mappings.removeMappings([]block.Offset{offset}, q.local.Plan())
+	offsets, plan := []block.Offset{offset}, q.local.Plan()
+	err := q.mappings.removeMappings(offsets, plan)
+	if flowErr := conntrack.DeleteFlows(listAddresses(slices.Values(offsets), plan)); flowErr != nil {
+		q.config.Logger.Warn("cannot delete the conntrack entries of a disconnected container", "error", flowErr)
+	}
+	return err
 }
 
 func (m *staleMappings) removeMappings(offsets []block.Offset, plan *block.Plan) error {
