@@ -70,4 +70,5 @@ Remaining steps: keep that namespace alive while the daemon is down, with a moun
 ## Wrong guesses
 
 - Watching only `ringlet0` was not enough. When `ringlet-vxlan` goes down, the interface above it gets no event, and the repair waited for the audit. The watcher now matches both names.
+- The host's IPv6 address was deprecated at first, so that any other would be preferred. A model that acted as a tester found that the kernel then chose the gateway, which every host has, for a container on the same link. The address is preferred now, and a bridge's gateway is translated.
 - `ip route flush` fails on a route with a nexthop object, so the manual deletes the interface first.

@@ -37,5 +37,9 @@ func (i *instance) connectDataPlane() {
 }
 
 func (i *instance) checkConnectivity(request api.ConnectivityRequest) (api.ConnectivityResult, error) {
-	return awaitLoop(i, api.OperationTimeout, func(done func(api.ConnectivityResult, error)) { i.commands.Auditor.CheckConnectivity(request, done) })
+	return awaitLoop(
+		i,
+		api.OperationTimeout,
+		func(done func(api.ConnectivityResult, error)) { i.commands.Auditor.CheckConnectivity(request, done) },
+	)
 }

@@ -344,3 +344,20 @@ func TestTunnelHasItsMTUBeforeTheHostServes(t *testing.T) {
 		waitForSuccess(t, local.namespace.Command("sh", "-c", "ip link show ringlet0 | grep 'mtu 1450'").Args...)
 	})
 }
+
+// Every host has the IPv6 gateway's address, so no reply to that would leave the container's host.
+func TestHostWithoutIPv6AddressReachesContainersOnItsLink(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		const expectedSource = "fd52:696e:676c:6574::c000:20b"
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto")
+		local, neighbor := hosts[0], hosts[1]
+		address := neighbor.containerAddresses[1]
+		require.Equal(t, expectedSource, waitForExchange(t, local.namespace, neighbor.container, address))
+
+		local.namespace.Run("ip6tables", "-t", "nat", "-A", "POSTROUTING", "-s", local.containerAddresses[1], "-j", "MASQUERADE")
+		require.Equal(t, expectedSource, waitForExchange(t, local.container, neighbor.container, address), "as kube-proxy masquerades")
+
+		local.namespace.Run("sh", "-ec", "ip link add cni0 up type bridge; ip address add fd00:32::1/128 dev cni0 nodad")
+		require.Equal(t, expectedSource, waitForExchange(t, local.namespace, neighbor.container, address), "a bridge has the gateway")
+	})
+}

@@ -66,9 +66,10 @@ func (f Firewall) deleteTableIfPresent(table *nftables.Table) {
 func (f Firewall) hasChains(table *nftables.Table, chains []*chain) bool {
 	isDamaged := func(expected *chain) bool {
 		rules, err := f.connection.GetRules(table, &nftables.Chain{Name: expected.name})
-		return err != nil || !slices.EqualFunc(rules, expected.rules, func(rule *nftables.Rule, expressions []expr.Any) bool {
-			return bytes.Equal(rule.UserData, computeFingerprint(table, expressions))
-		})
+		return err != nil ||
+			!slices.EqualFunc(rules, expected.rules, func(rule *nftables.Rule, expressions []expr.Any) bool {
+				return bytes.Equal(rule.UserData, computeFingerprint(table, expressions))
+			})
 	}
 	// A flag can make the table dormant.
 	installed, err := f.connection.ListTableOfFamily(table.Name, table.Family)
@@ -77,7 +78,8 @@ func (f Firewall) hasChains(table *nftables.Table, chains []*chain) bool {
 
 // ensureTable queues the replacement of table, unless it has chains and sets.
 func (f Firewall) ensureTable(table *nftables.Table, chains []*chain, sets ...addressSet) error {
-	if f.hasChains(table, chains) && !slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
+	if f.hasChains(table, chains) &&
+		!slices.ContainsFunc(sets, func(set addressSet) bool { return !f.hasSet(table, set) }) {
 		return nil
 	}
 	return f.replaceTable(table, chains, sets...)

@@ -76,7 +76,9 @@ func (f Firewall) ChangeMembers(added, removed []netip.Addr) error {
 // ListMembers returns the installed members.
 func (f Firewall) ListMembers() (members []netip.Addr) {
 	for _, ipFamily := range families {
-		elements, _ := f.connection.GetSetElements(&nftables.Set{Table: ipFamily.newTunnelTable(), Name: memberSetName}) // The table may be missing.
+		elements, _ := f.connection.GetSetElements(
+			&nftables.Set{Table: ipFamily.newTunnelTable(), Name: memberSetName},
+		) // The table may be missing.
 		for _, element := range elements {
 			address, _ := netip.AddrFromSlice(element.Key)
 			members = append(members, address)
@@ -117,7 +119,14 @@ func (f family) buildTunnelChains(tunnel Tunnel) []*chain {
 // container can reach no member's port, whether through its own host's address or through a translated port.
 func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	hasNoReversePath := []expr.Any{
-		&expr.Fib{Register: 1, FlagSADDR: true, FlagMARK: true, FlagIIF: true, ResultOIF: true}, &expr.Cmp{Register: 1, Data: encodeWord(0)},
+		&expr.Fib{
+			Register:  1,
+			FlagSADDR: true,
+			FlagMARK:  true,
+			FlagIIF:   true,
+			ResultOIF: true,
+		},
+		&expr.Cmp{Register: 1, Data: encodeWord(0)},
 	}
 	sender := &chain{name: "check_sender"}
 	sender.addRule(f.matchMember(false), dropVerdict)
@@ -154,7 +163,13 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 func (f family) buildRelayChain(tunnel Tunnel) *chain {
 	relay := newFilterChain("limit_relays", nftables.ChainHookForward, nftables.ChainPriorityMangle)
 	relay.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
-	write := &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1}
+	write := &expr.Payload{
+		OperationType:  expr.PayloadWrite,
+		SourceRegister: 1,
+		Base:           expr.PayloadBaseNetworkHeader,
+		Offset:         f.timeToLiveOffset,
+		Len:            1,
+	}
 	if f.tableFamily == nftables.TableFamilyIPv4 {
 		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipv4ChecksumOffset
 	}
@@ -177,16 +192,51 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	}
 	takeHostAddress := []expr.Any{
 		&expr.Immediate{Register: 1, Data: tunnel.HostAddresses[index].AsSlice()},
-		&expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1, FullyRandom: true},
+		&expr.NAT{
+			Type:        expr.NATTypeSourceNAT,
+			Family:      uint32(f.tableFamily),
+			RegAddrMin:  1,
+			RegAddrMax:  1,
+			FullyRandom: true,
+		},
+	}
+	isFromHost := []expr.Any{
+		&expr.Fib{
+			Register:       1,
+			FlagSADDR:      true,
+			ResultADDRTYPE: true,
+		},
+		&expr.Cmp{Register: 1, Data: encodeWord(unix.RTN_LOCAL)},
+	}
+	// Every host has a bridge's gateway. An uplink without an IPv6 address makes that the source on a shared link too.
+	for _, block := range f.selectPrefixes(tunnel.Blocks) {
+		for _, name := range tunnel.Uplinks {
+			if block.Addr().Is6() {
+				source.addRule(slices.Concat(
+					compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, name),
+					f.compareAddress(
+						f.sourceOffset,
+						expr.CmpOpEq,
+						block,
+					),
+					f.compareAddress(f.destinationOffset, expr.CmpOpEq, block),
+					isFromHost,
+				), takeHostAddress...)
+			}
+		}
 	}
 	source.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
-	source.addRule(compareMasked(&expr.Meta{Key: expr.MetaKeyMARK, Register: 1}, encodeWord(masqueradeMarks), expr.CmpOpNeq, encodeWord(0)), takeHostAddress...)
+	source.addRule(
+		compareMasked(
+			&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
+			encodeWord(masqueradeMarks),
+			expr.CmpOpNeq,
+			encodeWord(0),
+		),
+		takeHostAddress...)
 	source.addRule(f.matchMember(true), returnVerdict)
 	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
-	// A bridge's gateway is an address of a block, but every host has it.
-	source.addRule([]expr.Any{
-		&expr.Fib{Register: 1, FlagSADDR: true, ResultADDRTYPE: true}, &expr.Cmp{Register: 1, Data: encodeWord(unix.RTN_LOCAL)},
-	}, takeHostAddress...)
+	source.addRule(isFromHost, takeHostAddress...)
 	if tunnel.Masquerades {
 		source.addRule(f.matchMemberAt(f.destinationOffset, true), takeHostAddress...)
 	}
@@ -203,7 +253,10 @@ func (f family) matchMember(isMember bool) []expr.Any {
 }
 
 func (f family) matchMemberAt(headerOffset uint32, isMember bool) []expr.Any {
-	return []expr.Any{f.loadAddress(headerOffset), &expr.Lookup{SourceRegister: 1, SetName: memberSetName, Invert: !isMember}}
+	return []expr.Any{
+		f.loadAddress(headerOffset),
+		&expr.Lookup{SourceRegister: 1, SetName: memberSetName, Invert: !isMember},
+	}
 }
 
 func matchUDPPort(port uint16) []expr.Any { return matchDestinationPort(unix.IPPROTO_UDP, port) }

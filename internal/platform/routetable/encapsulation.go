@@ -48,10 +48,15 @@ type nextHopObjects struct {
 }
 
 func newNextHopObjects() nextHopObjects {
-	return nextHopObjects{idByContent: map[encapsulation]uint32{}, destinationByID: map[uint32]netip.Addr{}, lastID: firstNextHopID}
+	return nextHopObjects{
+		idByContent:     map[encapsulation]uint32{},
+		destinationByID: map[uint32]netip.Addr{},
+		lastID:          firstNextHopID,
+	}
 }
 
-// Encapsulate returns route, whose DeviceIndex is the tunnel, as one that sends VXLAN packets from source to its Gateway.
+// Encapsulate returns route, whose DeviceIndex is the tunnel, as one that sends VXLAN packets from source to its
+// Gateway.
 func (t *Table) Encapsulate(route Route, source netip.Addr) Route {
 	if source.Is4() != route.Gateway.Is4() {
 		source = netip.Addr{}
@@ -67,7 +72,9 @@ func (t *Table) Encapsulate(route Route, source netip.Addr) Route {
 	route.NextHopID = objects.lastID
 	objects.idByContent[content], objects.destinationByID[route.NextHopID] = route.NextHopID, content.destination
 	objects.pending = append(objects.pending, rtnetlink.Request{
-		Kind: unix.RTM_NEWNEXTHOP, Flags: unix.NLM_F_CREATE | unix.NLM_F_EXCL, Payload: content.encodePayload(route.NextHopID),
+		Kind:    unix.RTM_NEWNEXTHOP,
+		Flags:   unix.NLM_F_CREATE | unix.NLM_F_EXCL,
+		Payload: content.encodePayload(route.NextHopID),
 		HandleError: func(err error) error {
 			delete(objects.idByContent, content)
 			return fmt.Errorf("add the nexthop object for %s, which needs Linux 5.3: %w", content.destination, err)
@@ -87,13 +94,16 @@ func (e encapsulation) encodePayload(id uint32) []byte {
 	}
 	// IPv6 requires the UDP checksum, and a receiver coalesces packets only if they have one.
 	tunnel := rtnetlink.Attributes{}.Add(tunnelID, binary.BigEndian.AppendUint64(nil, NetworkIdentifier)).
-		Add(tunnelDestination, e.destination.AsSlice()).Add(tunnelFlags, binary.BigEndian.AppendUint16(nil, tunnelChecksumFlag|tunnelKeyFlag))
+		Add(tunnelDestination, e.destination.AsSlice()).
+		Add(tunnelFlags, binary.BigEndian.AppendUint16(nil, tunnelChecksumFlag|tunnelKeyFlag))
 	if e.source.IsValid() {
 		tunnel = tunnel.Add(tunnelSource, e.source.AsSlice())
 	}
 	return rtnetlink.Attributes(binary.NativeEndian.AppendUint32([]byte{family, 0, Protocol, 0}, flags)).
-		AddUint32(unix.NHA_ID, id).AddUint32(unix.NHA_OIF, uint32(e.deviceIndex)).Add(unix.NHA_GATEWAY, gateway.AsSlice()).
-		Add(unix.NHA_ENCAP_TYPE, binary.NativeEndian.AppendUint16(nil, encapsulationType)).Add(unix.NLA_F_NESTED|unix.NHA_ENCAP, tunnel)
+		AddUint32(unix.NHA_ID, id).
+		AddUint32(unix.NHA_OIF, uint32(e.deviceIndex)).Add(unix.NHA_GATEWAY, gateway.AsSlice()).
+		Add(unix.NHA_ENCAP_TYPE, binary.NativeEndian.AppendUint16(nil, encapsulationType)).
+		Add(unix.NLA_F_NESTED|unix.NHA_ENCAP, tunnel)
 }
 
 // loadNextHops returns the content of the kernel's objects of Protocol, by ID.
@@ -116,7 +126,14 @@ func (t *Table) loadNextHops() (map[uint32]encapsulation, error) {
 		}
 		contentByID[id], t.nextHops.idByContent[content], t.nextHops.destinationByID[id] = content, id, content.destination
 	}
-	err := t.socket.Send(rtnetlink.Request{Kind: unix.RTM_GETNEXTHOP, Flags: unix.NLM_F_DUMP, Payload: make([]byte, nextHopHeaderBytes), Visit: visit})
+	err := t.socket.Send(
+		rtnetlink.Request{
+			Kind:    unix.RTM_GETNEXTHOP,
+			Flags:   unix.NLM_F_DUMP,
+			Payload: make([]byte, nextHopHeaderBytes),
+			Visit:   visit,
+		},
+	)
 	if errors.Is(err, unix.EOPNOTSUPP) {
 		return nil, nil // The kernel precedes Linux 5.3, which only the tunnel needs.
 	}
@@ -145,7 +162,10 @@ func (t *Table) RemoveUnusedNextHops() error {
 		if destination.IsValid() && !isUsed[id] {
 			delete(t.nextHops.destinationByID, id)
 			payload := make(rtnetlink.Attributes, nextHopHeaderBytes).AddUint32(unix.NHA_ID, id)
-			requests = append(requests, rtnetlink.Request{Kind: unix.RTM_DELNEXTHOP, Payload: payload, HandleError: ignoreMissingNextHop})
+			requests = append(
+				requests,
+				rtnetlink.Request{Kind: unix.RTM_DELNEXTHOP, Payload: payload, HandleError: ignoreMissingNextHop},
+			)
 		}
 	}
 	return t.sendInBatches(requests)

@@ -38,7 +38,8 @@ var (
 	tunnelMAC = net.HardwareAddr{0x02, 0x52, 0, 0, 0, 1}
 	// tunnelAddress is never a source. On an interface without an address, a loose reverse path filter is strict.
 	tunnelAddress = netip.MustParseAddr("169.254.82.1")
-	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the tunnel.
+	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
+	// tunnel.
 	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
 )
 
@@ -79,7 +80,10 @@ func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
 	if err != nil {
 		return 0, fmt.Errorf("set up the VXLAN interface %s on UDP port %d: %w", vxlanName, tunnel.Port, err)
 	}
-	macvlan := &netlink.Macvlan{LinkAttrs: newLinkAttributes(TunnelName, tunnel.MTU), Mode: netlink.MACVLAN_MODE_PRIVATE}
+	macvlan := &netlink.Macvlan{
+		LinkAttrs: newLinkAttributes(TunnelName, tunnel.MTU),
+		Mode:      netlink.MACVLAN_MODE_PRIVATE,
+	}
 	macvlan.ParentIndex, macvlan.HardwareAddr = lowerIndex, tunnelMAC
 	deviceIndex, err = t.ensureLink(macvlan, tunnel.StaysDown, func(link netlink.Link) bool {
 		return link.Attrs().ParentIndex == lowerIndex && bytes.Equal(link.Attrs().HardwareAddr, tunnelMAC)
@@ -106,7 +110,11 @@ func newLinkAttributes(name string, mtu int) netlink.LinkAttrs {
 }
 
 // ensureLink replaces the interface with the name of expected unless isUsable, and sets it up without ARP.
-func (t *Table) ensureLink(expected netlink.Link, staysDown bool, isUsable func(netlink.Link) bool) (deviceIndex int, _ error) {
+func (t *Table) ensureLink(
+	expected netlink.Link,
+	staysDown bool,
+	isUsable func(netlink.Link) bool,
+) (deviceIndex int, _ error) {
 	name, mtu := expected.Attrs().Name, expected.Attrs().MTU
 	link, err := t.handle.LinkByName(name)
 	if err != nil || !isUsable(link) {
@@ -143,10 +151,11 @@ func (t *Table) setTunnelAddresses(deviceIndex int, ipv6Address netip.Addr) erro
 	link := &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: deviceIndex}}
 	missing := []netlink.Addr{{IPNet: netipx.AddrIPNet(tunnelAddress), Scope: unix.RT_SCOPE_LINK}}
 	if ipv6Address.IsValid() {
-		// Without a preferred lifetime, it is the source only on a host that has no other address.
-		missing = append(missing, netlink.Addr{
-			IPNet: netipx.AddrIPNet(ipv6Address), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE, ValidLft: math.MaxUint32,
-		})
+		// The kernel prefers it to the deprecated gateway that ringlet-veth adds, but not to an address of the uplink.
+		missing = append(
+			missing,
+			netlink.Addr{IPNet: netipx.AddrIPNet(ipv6Address), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE},
+		)
 	}
 	installed, _ := t.handle.AddrList(link, netlink.FAMILY_ALL) // A start of a container can interrupt the dump.
 	var err error
@@ -170,13 +179,19 @@ func (t *Table) RemoveTunnel() error {
 
 // SetSourceRules makes the packets from sources, and no others, consult HostTable before the main table.
 func (t *Table) SetSourceRules(sources []netip.Prefix) error {
-	installed, err := t.handle.RuleListFiltered(netlink.FAMILY_ALL, &netlink.Rule{Table: HostTable}, netlink.RT_FILTER_TABLE)
+	installed, err := t.handle.RuleListFiltered(
+		netlink.FAMILY_ALL,
+		&netlink.Rule{Table: HostTable},
+		netlink.RT_FILTER_TABLE,
+	)
 	if err != nil {
 		return fmt.Errorf("list the routing rules: %w", err)
 	}
 	newRule := func(source netip.Prefix) *netlink.Rule {
 		rule := netlink.NewRule()
-		rule.Src, rule.Table, rule.Priority, rule.Protocol = netipx.PrefixIPNet(source), HostTable, sourceRulePriority, Protocol
+		rule.Src, rule.Table, rule.Priority, rule.Protocol = netipx.PrefixIPNet(
+			source,
+		), HostTable, sourceRulePriority, Protocol
 		return rule
 	}
 	var present []netip.Prefix

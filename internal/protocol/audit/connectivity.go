@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// A sample has up to maxSampledPerSite hosts of each site, or fewer, but at least one, to stay within maxSampleSize.
+	// A sample has up to maxSampledPerSite hosts of each site, or fewer, but at least one, to stay within
+	// maxSampleSize.
 	maxSampledPerSite, maxSampleSize = 4, 256
 	// MaxProbeTargetCount limits the hosts to which one host sends packets.
 	MaxProbeTargetCount = 16
@@ -22,7 +23,8 @@ const (
 	probeTimeout = 8 * time.Second
 )
 
-// DataPlane is the part of the daemon that carries containers' packets. The zero value has no problem, and cannot probe.
+// DataPlane is the part of the daemon that carries containers' packets. The zero value has no problem, and cannot
+// probe.
 type DataPlane struct {
 	ListProblems func() []string
 	// RunProbe calls done on the event loop.
@@ -100,7 +102,10 @@ func (a *Auditor) answerProbe(to hostid.Node, request *pollRequest) {
 	a.runningProbes[request.ID] = true
 	step, self := *request.Probe, a.host.DescribeSelf().Node
 	step.Containers = nil
-	if index := slices.IndexFunc(request.Probe.Containers, func(container ProbeContainer) bool { return container.Node == self }); index >= 0 {
+	if index := slices.IndexFunc(
+		request.Probe.Containers,
+		func(container ProbeContainer) bool { return container.Node == self },
+	); index >= 0 {
 		step.Containers = selectTargets(request.Probe.Containers, index)
 	}
 	a.dataPlane.RunProbe(step, func(result ProbeReport) {
@@ -125,21 +130,40 @@ type connectivityCheck struct {
 func (a *Auditor) CheckConnectivity(request api.ConnectivityRequest, done func(api.ConnectivityResult, error)) {
 	err := a.CheckReady()
 	if request.MTU != 0 && (request.MTU < api.MinProbeMTU || request.MTU > api.MaxProbeMTU) {
-		err = api.NewError(api.InvalidRequest, "the MTU is %d, expected an integer from %d to %d", request.MTU, api.MinProbeMTU, api.MaxProbeMTU)
+		err = api.NewError(
+			api.InvalidRequest,
+			"the MTU is %d, expected an integer from %d to %d",
+			request.MTU,
+			api.MinProbeMTU,
+			api.MaxProbeMTU,
+		)
 	}
 	if err != nil {
 		done(api.ConnectivityResult{}, err)
 		return
 	}
 	a.SurveyFleet(func(survey *Survey) {
-		c := &connectivityCheck{Auditor: a, id: a.environment.Random.Uint64(), sample: a.drawSample(survey.collectReachable())}
-		c.active, c.result = maps.Clone(c.sample), api.ConnectivityResult{Failed: []api.ConnectivityLoss{}, Unprobed: []api.UncheckedHost{}}
+		c := &connectivityCheck{
+			Auditor: a,
+			id:      a.environment.Random.Uint64(),
+			sample:  a.drawSample(survey.collectReachable()),
+		}
+		c.active, c.result = maps.Clone(
+			c.sample,
+		), api.ConnectivityResult{
+			Failed:   []api.ConnectivityLoss{},
+			Unprobed: []api.UncheckedHost{},
+		}
 		c.runStep(ProbeRequest{Step: StartProbe, MTU: request.MTU}, c.recordContainer, func() {
 			slices.SortFunc(c.containers, func(left, right ProbeContainer) int {
 				leftHost, rightHost := c.sample[left.Node], c.sample[right.Node]
 				return cmp.Or(cmp.Compare(leftHost.Site, rightHost.Site), view.CompareHosts(leftHost, rightHost))
 			})
-			c.runStep(ProbeRequest{Step: SendProbes, Containers: c.containers}, c.recordLosses, func() { c.stopContainers(done) })
+			c.runStep(
+				ProbeRequest{Step: SendProbes, Containers: c.containers},
+				c.recordLosses,
+				func() { c.stopContainers(done) },
+			)
 		})
 	})
 }
@@ -147,7 +171,10 @@ func (a *Auditor) CheckConnectivity(request api.ConnectivityRequest, done func(a
 // drawSample always includes the local host.
 func (a *Auditor) drawSample(reachable hostSet) hostSet {
 	nodes, countBySite, self := slices.Sorted(maps.Keys(reachable)), map[string]int{}, a.host.DescribeSelf().Node
-	a.environment.Random.Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	a.environment.Random.Shuffle(
+		len(nodes),
+		func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] },
+	)
 	for index, node := range nodes {
 		if countBySite[reachable[node].Site] = 0; node == self {
 			nodes[0], nodes[index] = node, nodes[0]
@@ -199,11 +226,20 @@ func (c *connectivityCheck) recordContainer(from hostid.Node, answer *ProbeRepor
 
 func (c *connectivityCheck) recordLosses(from hostid.Node, answer *ProbeReport) {
 	for _, loss := range answer.Losses {
-		c.result.Failed = append(c.result.Failed, api.ConnectivityLoss{From: c.sample[from], To: c.sample[loss.Node], Address: loss.Address, PacketBytes: loss.PacketBytes})
+		c.result.Failed = append(
+			c.result.Failed,
+			api.ConnectivityLoss{
+				From:        c.sample[from],
+				To:          c.sample[loss.Node],
+				Address:     loss.Address,
+				PacketBytes: loss.PacketBytes,
+			},
+		)
 	}
 }
 
-// stopContainers omits the losses to a host that has dropped out, because its container may have ended with its daemon.
+// stopContainers omits the losses to a host that has dropped out, because its container may have ended with its
+// daemon.
 func (c *connectivityCheck) stopContainers(done func(api.ConnectivityResult, error)) {
 	result, sites := c.result, map[string]bool{}
 	for index, container := range c.containers {
@@ -218,12 +254,22 @@ func (c *connectivityCheck) stopContainers(done func(api.ConnectivityResult, err
 	}
 	result.HostCount, result.SiteCount = len(c.active), len(sites)
 	result.Failed = slices.DeleteFunc(result.Failed, func(loss api.ConnectivityLoss) bool {
-		return slices.ContainsFunc(result.Unprobed, func(unprobed api.UncheckedHost) bool { return unprobed.Host == loss.To })
+		return slices.ContainsFunc(
+			result.Unprobed,
+			func(unprobed api.UncheckedHost) bool { return unprobed.Host == loss.To },
+		)
 	})
 	slices.SortFunc(result.Failed, func(left, right api.ConnectivityLoss) int {
-		return cmp.Or(view.CompareHosts(left.From, right.From), view.CompareHosts(left.To, right.To), left.Address.Compare(right.Address))
+		return cmp.Or(
+			view.CompareHosts(left.From, right.From),
+			view.CompareHosts(left.To, right.To),
+			left.Address.Compare(right.Address),
+		)
 	})
-	slices.SortFunc(result.Unprobed, func(left, right api.UncheckedHost) int { return view.CompareHosts(left.Host, right.Host) })
+	slices.SortFunc(
+		result.Unprobed,
+		func(left, right api.UncheckedHost) int { return view.CompareHosts(left.Host, right.Host) },
+	)
 	// A host that misses this step removes its container after a timeout.
 	c.startPoll(poll{
 		request: pollRequest{Probe: &ProbeRequest{CheckID: c.id, Step: StopProbe}}, targets: c.active,

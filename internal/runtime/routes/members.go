@@ -15,7 +15,10 @@ type memberAddresses struct {
 }
 
 // applyChanges returns the addresses that ownership has added and removed. An address is in at most one of the lists.
-func (m *memberAddresses) applyChanges(ownership Ownership, resolve func(endpoint string) netip.Addr) (added, removed []netip.Addr) {
+func (m *memberAddresses) applyChanges(
+	ownership Ownership,
+	resolve func(endpoint string) netip.Addr,
+) (added, removed []netip.Addr) {
 	if ownership.HasAllMembers || m.addressByID == nil {
 		m.addressByID, m.countByAddress = map[string]netip.Addr{}, map[netip.Addr]int{}
 	}

@@ -48,7 +48,12 @@ func (r *relaxedInterfaces) update(change relaxation, uplinks []string, installR
 	r.names = relaxed
 	rulesErr := installRules(relaxed)
 	if rulesErr != nil && len(relaxed) > 0 {
-		return fmt.Errorf("the setting %s of %s drops containers' traffic; replace it with nftables rules: %w", change.setting, relaxed, rulesErr)
+		return fmt.Errorf(
+			"the setting %s of %s drops containers' traffic; replace it with nftables rules: %w",
+			change.setting,
+			relaxed,
+			rulesErr,
+		)
 	}
 	for _, name := range relaxed {
 		err = errors.Join(err, sysctl.WriteIPv4Setting(name, change.setting, change.relaxedValue))

@@ -29,7 +29,8 @@ var reversePathRelaxation = relaxation{
 	},
 }
 
-// tunnel keeps the VXLAN interface, its firewall rules, and the routes on which containers reach other hosts' own addresses.
+// tunnel keeps the VXLAN interface, its firewall rules, and the routes on which containers reach other hosts' own
+// addresses.
 type tunnel struct {
 	members memberAddresses
 	// uplinks holds, by index, the interfaces that have led to a member since the last reload.
@@ -81,7 +82,10 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	}
 	// The rules precede the interface, which would otherwise accept any sender.
 	if err := i.updateTunnelRules(added, removed, ownership.HasAllMembers, mayBeDamaged); err != nil {
-		return fmt.Errorf("install the rules that admit only members to the VXLAN tunnel, which need nftables with NAT: %w", err)
+		return fmt.Errorf(
+			"install the rules that admit only members to the VXLAN tunnel, which need nftables with NAT: %w",
+			err,
+		)
 	}
 	if device := i.describeDevice(); isReload || device != t.device {
 		earlierIndex := t.deviceIndex
@@ -100,7 +104,10 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	if !ownership.HasAllMembers {
 		return i.table.ApplyHostRoutes(listHostPrefixes(slices.Concat(added, removed)), i.planHostRoutes(added))
 	}
-	return errors.Join(i.table.ApplyHostRoutes(routetable.Everything, i.planHostRoutes(added)), i.table.SetSourceRules(i.listContainerPrefixes()))
+	return errors.Join(
+		i.table.ApplyHostRoutes(routetable.Everything, i.planHostRoutes(added)),
+		i.table.SetSourceRules(i.listContainerPrefixes()),
+	)
 }
 
 func (i *installer) recordUplink(address netip.Addr) {
@@ -144,20 +151,30 @@ func (i *installer) describeDevice() routetable.Tunnel {
 	if len(sizes) == 0 {
 		sizes = []int{fallbackUplinkMTU}
 	}
-	device := routetable.Tunnel{Port: int(i.config.VXLANPort), MTU: routetable.ComputeTunnelMTU(slices.Min(sizes), t.hostAddress)}
+	device := routetable.Tunnel{
+		Port: int(i.config.VXLANPort),
+		MTU:  routetable.ComputeTunnelMTU(slices.Min(sizes), t.hostAddress),
+	}
 	if t.hostAddress.Is4() && slices.ContainsFunc(i.blocks, isIPv6) {
 		device.IPv6Address = routetable.DeriveHostAddress(t.hostAddress)
 	}
 	return device
 }
 
-// updateTunnelRules reads the installed rules only if they mayBeDamaged, and the installed members only with isComplete.
+// updateTunnelRules reads the installed rules only if they mayBeDamaged, and the installed members only with
+// isComplete.
 func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, mayBeDamaged bool) error {
 	t := &i.tunnel
 	expected := firewall.Tunnel{
-		InterfaceName: routetable.TunnelName, Port: i.config.VXLANPort, NetworkIdentifier: routetable.NetworkIdentifier,
-		Blocks: slices.Clone(i.blocks), HostAddresses: []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
-		Masquerades: i.config.Masquerades, RelaxedInterfaces: t.rules.RelaxedInterfaces,
+		InterfaceName:     routetable.TunnelName,
+		Port:              i.config.VXLANPort,
+		NetworkIdentifier: routetable.NetworkIdentifier,
+		Blocks: slices.Clone(
+			i.blocks,
+		),
+		HostAddresses:     []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
+		Masquerades:       i.config.Masquerades,
+		RelaxedInterfaces: t.rules.RelaxedInterfaces,
 	}
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
 		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)
@@ -179,7 +196,9 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 			})
 		}
 		if rulesErr != nil {
-			rulesErr = useFirewall(func(rules firewall.Firewall) error { return rules.SetTunnel(expected, t.members.listAddresses()) })
+			rulesErr = useFirewall(
+				func(rules firewall.Firewall) error { return rules.SetTunnel(expected, t.members.listAddresses()) },
+			)
 		}
 		return rulesErr
 	})
@@ -259,7 +278,11 @@ func (i *installer) removeTunnel() error {
 	if err := i.table.RemoveTunnel(); err != nil {
 		return err
 	}
-	err := i.tunnel.relaxedInterfaces.update(reversePathRelaxation, nil, func([]string) error { return useFirewall(firewall.Firewall.RemoveTunnel) })
+	err := i.tunnel.relaxedInterfaces.update(
+		reversePathRelaxation,
+		nil,
+		func([]string) error { return useFirewall(firewall.Firewall.RemoveTunnel) },
+	)
 	i.tunnel.isRemoved = err == nil
 	return err
 }

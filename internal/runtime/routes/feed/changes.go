@@ -18,7 +18,9 @@ type routeChanges struct {
 }
 
 func (c *routeChanges) recordChange(change replica.Change) {
-	c.isUnbounded = c.isUnbounded || change.Genesis != nil || change.Plan != nil || change.Closures != nil || change.Flags != 0 || (change.Epoch != nil && change.Previous == nil)
+	c.isUnbounded = c.isUnbounded || change.Genesis != nil || change.Plan != nil || change.Closures != nil ||
+		change.Flags != 0 ||
+		(change.Epoch != nil && change.Previous == nil)
 	for _, record := range change.Changed {
 		c.offsets.AddSpan(record.Span)
 	}
@@ -38,7 +40,8 @@ func (c *routeChanges) recordChange(change replica.Change) {
 	}
 }
 
-// addResolvedHosts adds to movedHosts the hosts that have one of changedEndpoints, and those whose routes an epoch may have changed.
+// addResolvedHosts adds to movedHosts the hosts that have one of changedEndpoints, and those whose routes an epoch may
+// have changed.
 func (c *routeChanges) addResolvedHosts(state *replica.Replica, changedEndpoints map[string]bool) {
 	for _, newest := range state.AllEpochs() {
 		// A closed domain's ranges are routed to their hosts' new identities, which any epoch can confirm.

@@ -107,7 +107,15 @@ func (c *container) forbidFragments() error {
 	controlErr := raw.Control(func(descriptor uintptr) {
 		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 		if len(c.Addresses) > 1 {
-			err = errors.Join(err, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE))
+			err = errors.Join(
+				err,
+				unix.SetsockoptInt(
+					int(descriptor),
+					unix.IPPROTO_IPV6,
+					unix.IPV6_MTU_DISCOVER,
+					unix.IPV6_PMTUDISC_PROBE,
+				),
+			)
 		}
 	})
 	return errors.Join(controlErr, err)

@@ -48,7 +48,8 @@ type exchange struct {
 	payloadBytes int
 }
 
-// sendProbes exchanges a small packet, and one of the smaller of both MTUs, with each address of targets that has a family of the container.
+// sendProbes exchanges a small packet, and one of the smaller of both MTUs, with each address of targets that has a
+// family of the container.
 func (c *container) sendProbes(targets []audit.ProbeContainer) (losses []audit.ProbeLoss) {
 	type probe struct {
 		loss                   audit.ProbeLoss
@@ -61,7 +62,11 @@ func (c *container) sendProbes(targets []audit.ProbeContainer) (losses []audit.P
 			if !slices.ContainsFunc(c.Addresses, func(own netip.Addr) bool { return own.Is4() == address.Is4() }) {
 				continue
 			}
-			added := probe{audit.ProbeLoss{Node: target.Node, Address: address, PacketBytes: min(c.MTU, target.MTU)}, rand.Uint64(), rand.Uint64()}
+			added := probe{
+				audit.ProbeLoss{Node: target.Node, Address: address, PacketBytes: min(c.MTU, target.MTU)},
+				rand.Uint64(),
+				rand.Uint64(),
+			}
 			destination, overhead := netip.AddrPortFrom(address, target.Port), ipv4HeaderBytes
 			if address.Is6() {
 				overhead = ipv6HeaderBytes

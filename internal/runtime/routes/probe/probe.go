@@ -65,7 +65,10 @@ func (p *Prober) startContainer(request audit.ProbeRequest) error {
 		return fmt.Errorf("create a network namespace, which needs CAP_SYS_ADMIN: %w", err)
 	}
 	p.current, p.checkID = started, request.CheckID
-	p.timer = time.AfterFunc(abandonTimeout, func() { p.RunStep(audit.ProbeRequest{CheckID: request.CheckID, Step: audit.StopProbe}) })
+	p.timer = time.AfterFunc(
+		abandonTimeout,
+		func() { p.RunStep(audit.ProbeRequest{CheckID: request.CheckID, Step: audit.StopProbe}) },
+	)
 	allocation, err := p.Allocate(api.Attributes{Name: "ringlet check --connectivity"})
 	if err == nil {
 		err = started.attach(allocation, request.MTU)
