@@ -71,4 +71,5 @@ Remaining steps: keep that namespace alive while the daemon is down, with a moun
 
 - Watching only `ringlet0` was not enough. When `ringlet-vxlan` goes down, the interface above it gets no event, and the repair waited for the audit. The watcher now matches both names.
 - The host's IPv6 address was deprecated at first, so that any other would be preferred. A model that acted as a tester found that the kernel then chose the gateway, which every host has, for a container on the same link. The address is preferred now, and a bridge's gateway is translated.
+- At first every packet of a container for a member's address took the tunnel. The same tester found that a member without a tunnel, such as a voter with `install-routes = "none"`, then lost other hosts' published ports, and containers lost its services. The rule now requires a packet mark, which nftables sets only if NAT will not give the packet the host's own source. The connection's direction and status decide that, so no connection mark is needed.
 - `ip route flush` fails on a route with a nexthop object, so the manual deletes the interface first.

@@ -361,3 +361,17 @@ func TestHostWithoutIPv6AddressReachesContainersOnItsLink(t *testing.T) {
 		require.Equal(t, expectedSource, waitForExchange(t, local.namespace, neighbor.container, address), "a bridge has the gateway")
 	})
 }
+
+func TestMemberWithoutATunnelUsesPublishedPortsAndServesContainers(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		local := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")[0]
+		voter := newRackHost(t, ipv4Racks[1]+"14", "--join", local.address+":6790")
+		voter.startDaemon()
+		waitUntil(t, "the member has a host route", func() bool {
+			return strings.Contains(local.namespace.Run("ip", "route", "show", "table", "83"), voter.address)
+		})
+		require.Equal(t, local.address, waitForExchange(t, local.container, voter.namespace, voter.address))
+		local.namespace.Run("iptables", "-t", "nat", "-A", "PREROUTING", "-p", "udp", "-s", voter.address, "-j", "DNAT", "--to", local.containerAddresses[0])
+		require.Equal(t, voter.address, waitForExchange(t, voter.namespace, local.container, local.address))
+	})
+}

@@ -27,7 +27,11 @@ type Tunnel struct {
 	Blocks            []netip.Prefix
 	// HostAddresses holds, for at most each family, the source to which peers reply through the tunnel.
 	HostAddresses []netip.Addr
-	// Masquerades makes a container's connection to another host's own address take that source too.
+	// HostRouteMark is the bit of the packet mark that selects the route through the tunnel to another host's own address.
+	HostRouteMark uint32
+	// DerivedAddresses holds the hosts' own addresses that only the tunnel carries.
+	DerivedAddresses netip.Prefix
+	// Masquerades means that a container's connection to another host's own address needs no tunnel.
 	Masquerades bool
 	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
@@ -144,8 +148,9 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 
 	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
 	admission.addRule(matchUDPPort(tunnel.Port), newGoto(port))
+	hostRoute := f.addHostRouteRules(admission, tunnel)
 	if f.tableFamily != nftables.TableFamilyIPv4 || len(tunnel.RelaxedInterfaces) == 0 {
-		return []*chain{sender, port, admission}
+		return []*chain{sender, port, hostRoute, admission}
 	}
 
 	// Two hosts may choose different paths to each other, and a previous owner passes on a third host's packets.
@@ -157,7 +162,41 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	for _, name := range tunnel.RelaxedInterfaces {
 		admission.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(reversePath))
 	}
-	return []*chain{sender, port, reversePath, admission}
+	return []*chain{sender, port, hostRoute, reversePath, admission}
+}
+
+// addHostRouteRules marks a container's packet for another host's own address, unless NAT will give it this host's
+// source. Such a packet needs no tunnel, so it also reaches a member that has none. The result is a chain that the
+// rules jump to.
+func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
+	const originalDirection, replyDirection, destinationNATStatus = 0, 1, 1 << 5
+	matchDirection := func(direction byte) []expr.Any {
+		return []expr.Any{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{direction}}}
+	}
+	mark := tunnel.HostRouteMark
+	setMark := []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: wordBytes, Mask: encodeWord(^mark), Xor: encodeWord(mark)},
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true},
+	}
+	hostRoute, loadStatus := &chain{name: "select_host_route"}, &expr.Ct{Key: expr.CtKeySTATUS, Register: 1}
+	isPublished := compareMasked(loadStatus, encodeWord(destinationNATStatus), expr.CmpOpNeq, encodeWord(0))
+	hostRoute.addRule(slices.Concat(matchDirection(replyDirection), isPublished), returnVerdict)
+	if tunnel.Masquerades {
+		hostRoute.addRule(matchDirection(originalDirection), returnVerdict)
+	}
+	hostRoute.addRule(setMark)
+	for _, block := range f.selectPrefixes(tunnel.Blocks) {
+		isFromBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block)
+		prerouting.addRule(
+			slices.Concat(isFromBlock, f.matchMemberAt(f.destinationOffset, true)),
+			&expr.Verdict{Kind: expr.VerdictJump, Chain: hostRoute.name},
+		)
+	}
+	if f.hasAddress(tunnel.DerivedAddresses.Addr()) {
+		prerouting.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, tunnel.DerivedAddresses), setMark...)
+	}
+	return hostRoute
 }
 
 func (f family) buildRelayChain(tunnel Tunnel) *chain {
@@ -237,9 +276,6 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	source.addRule(f.matchMember(true), returnVerdict)
 	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
 	source.addRule(isFromHost, takeHostAddress...)
-	if tunnel.Masquerades {
-		source.addRule(f.matchMemberAt(f.destinationOffset, true), takeHostAddress...)
-	}
 	for _, block := range f.selectPrefixes(tunnel.Blocks) {
 		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
 	}

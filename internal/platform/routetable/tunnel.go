@@ -28,6 +28,9 @@ const (
 	TunnelNamePrefix = "ringlet"
 	// NetworkIdentifier is the VNI.
 	NetworkIdentifier = 82
+	// HostRouteMark is the bit of the packet mark that SetSourceRules requires. kube-proxy, portmap, Calico and Cilium use
+	// others.
+	HostRouteMark = 0x40
 	// minTunnelMTU is the MTU below which the kernel disables IPv6 on an interface.
 	minTunnelMTU = 1280
 	// sourceRulePriority precedes that of the main table.
@@ -38,9 +41,9 @@ var (
 	tunnelMAC = net.HardwareAddr{0x02, 0x52, 0, 0, 0, 1}
 	// tunnelAddress is never a source. On an interface without an address, a loose reverse path filter is strict.
 	tunnelAddress = netip.MustParseAddr("169.254.82.1")
-	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
+	// HostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
 	// tunnel.
-	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
+	HostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
 )
 
 // DeriveHostAddress returns the IPv6 address that the host at endpoint has in the tunnel.
@@ -48,7 +51,7 @@ func DeriveHostAddress(endpoint netip.Addr) netip.Addr {
 	if !endpoint.Is4() {
 		return endpoint
 	}
-	return embedAddress(hostAddressPrefix, endpoint)
+	return embedAddress(HostAddressPrefix, endpoint)
 }
 
 // ComputeTunnelMTU returns the size of the largest packet that a link with uplinkMTU carries from endpoint in VXLAN.
@@ -177,7 +180,8 @@ func (t *Table) RemoveTunnel() error {
 	return errors.Join(t.deleteLink(vxlanName), t.SetSourceRules(nil))
 }
 
-// SetSourceRules makes the packets from sources, and no others, consult HostTable before the main table.
+// SetSourceRules makes the packets from sources that have HostRouteMark, and no others, consult HostTable before the
+// main table.
 func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 	installed, err := t.handle.RuleListFiltered(
 		netlink.FAMILY_ALL,
@@ -192,6 +196,7 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 		rule.Src, rule.Table, rule.Priority, rule.Protocol = netipx.PrefixIPNet(
 			source,
 		), HostTable, sourceRulePriority, Protocol
+		rule.Mark, rule.Mask = HostRouteMark, new(uint32(HostRouteMark))
 		return rule
 	}
 	var present []netip.Prefix

@@ -173,6 +173,8 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 			i.blocks,
 		),
 		HostAddresses:     []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
+		HostRouteMark:     routetable.HostRouteMark,
+		DerivedAddresses:  routetable.HostAddressPrefix,
 		Masquerades:       i.config.Masquerades,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
 	}
