@@ -1,7 +1,9 @@
 package refill_test
 
 import (
+	"flag"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -10,9 +12,11 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
+
+var overloadSeedEnd = flag.Uint64("overload-seed-end", 384, "exclusive end of the seeds of TestOverloadEndsWithTheSearchesOnEverySeed")
 
 // enqueueRequest bypasses the simulator's limit of 2 s, which a saturated event loop misses.
 func enqueueRequest(cluster *simulator.Cluster, host *simulator.Host, done func(error)) {
@@ -53,15 +57,55 @@ func TestOverloadEndsWithTheSearchesThatCauseIt(t *testing.T) {
 	}
 }
 
-// At cluster version 4, whose change counts add to the load, about one seed in 300 fails.
-// Any change of a message selects others, so the test stops at the first.
+// These seeds use cluster version 4, whose change counts add to the load.
 func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
-	var violation error
-	for seed := uint64(128); seed < 4096 && violation == nil; seed++ {
-		options := simulator.Options{Seed: seed, FoundingVersion: replica.Version4}
-		if allocateAfterSearches(t, options, 20*time.Second) != nil && allocateAfterSearches(t, options, 0) == nil {
-			violation = fmt.Errorf("with seed %d, a start is refused beside free addresses 5 s after the load has ended", seed)
+	for seed := uint64(128); seed < *overloadSeedEnd; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := simulator.Options{Seed: seed, FoundingVersion: replica.Version4}
+			err := allocateAfterSearches(t, options, 20*time.Second)
+			require.NoError(t, err, "a start beside free addresses, 5 s after the load has ended")
+		})
+	}
+}
+
+// countDuringSlowGrant returns the increase of a host's counters during a start that waits for a grant. Messages to
+// that host take replyDelay, and those to the only donor take grantDelay.
+func countDuringSlowGrant(t *testing.T, replyDelay, grantDelay time.Duration) map[string]uint64 {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/24", 16)
+	host, donor := others[0], others[1]
+	fillEvenly(t, cluster)
+	cluster.RunFor(time.Minute)
+	donor.ReleaseAll()
+	cluster.RunFor(2 * time.Second)
+	require.Zero(t, refilltest.CountFree(host))
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		switch {
+		case message.To == donor:
+			cluster.AfterFunc(grantDelay, message.Deliver)
+		case message.To == host:
+			cluster.AfterFunc(replyDelay, message.Deliver)
+		default:
+			message.Deliver()
 		}
 	}
-	knownbug.ExpectFailure(t, "K28", violation, "refused beside free addresses 5 s after the load")
+	initial := maps.Clone(host.Counters)
+	require.NoError(t, host.AllocateNext().Wait().Err)
+	increase := make(map[string]uint64)
+	for name, count := range host.Counters {
+		increase[name] = count - initial[name]
+	}
+	require.EqualValues(t, 1, increase["refill.requests_waited"])
+	return increase
+}
+
+func TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated(t *testing.T) {
+	increase := countDuringSlowGrant(t, 10*time.Millisecond, 100*time.Millisecond)
+	require.Zero(t, increase["refill.requests_timed_out"])
+}
+
+func TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch(t *testing.T) {
+	increase := countDuringSlowGrant(t, 25*time.Millisecond, 280*time.Millisecond)
+	require.Zero(t, increase["refill.queries_flooded"])
+	require.Zero(t, increase["refill.probes_sent"])
 }

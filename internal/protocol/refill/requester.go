@@ -48,6 +48,8 @@ type sentOrder struct {
 	// matchmaker is 0 for a direct request.
 	matchmaker hostid.Node
 	sentAt     time.Duration
+	// minTimeout follows from the round trip of the matchmaker's first result. It is 0 before that result.
+	minTimeout time.Duration
 	// extension is added to the timeout, once, if the host itself has run late.
 	extension time.Duration
 	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
@@ -120,16 +122,38 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	if need.missingCount > 0 {
 		nextAt = r.sendDueOrders(need)
 	}
-	hasRecentTimeout := r.host.Now()-r.timedOutAt < 2*RequestTimeout
-	if need.waiterCount > 0 {
-		nextAt = min(nextAt, r.search.searchFleet(need.waiterCount, need.longestWait, hasRecentTimeout))
-	} else if need.urgentCount > 0 && r.isMatchmakingFailing && hasRecentTimeout {
-		r.search.probeBeforeExhaustion(r.timedOutAt)
-	}
+	nextAt = min(nextAt, r.runSearch(need))
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
 	}
 	return nextAt
+}
+
+// runSearch looks for the donors that no matchmaker knows. It returns the loop time at which it must run again.
+func (r *requester) runSearch(need shortage) time.Duration {
+	if searchAt := r.computeSearchTime(); r.host.Now() < searchAt {
+		return searchAt
+	}
+	hasRecentTimeout := r.host.Now()-r.timedOutAt < 2*RequestTimeout
+	if need.waiterCount > 0 {
+		return r.search.searchFleet(need.waiterCount, need.longestWait, hasRecentTimeout)
+	}
+	if need.urgentCount > 0 && r.isMatchmakingFailing && hasRecentTimeout {
+		r.search.probeBeforeExhaustion(r.timedOutAt)
+	}
+	return env.DistantFuture
+}
+
+// computeSearchTime returns the earliest loop time at which the host may probe, dial or flood. A matchmaker that
+// has answered an order without settling it has found a source, and a search would only delay that source's grant.
+func (r *requester) computeSearchTime() time.Duration {
+	searchAt := env.DistantPast
+	for _, sent := range r.orders {
+		if sent.minTimeout > 0 && sent.unsettledCount > 0 {
+			searchAt = max(searchAt, sent.sentAt+sent.minTimeout)
+		}
+	}
+	return searchAt
 }
 
 // computePinnedDelay leaves pinned addresses alone for longer while others are on their way.
@@ -144,7 +168,7 @@ func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 	if pending.state == hasEnded {
 		return env.DistantFuture
 	}
-	return pending.sentAt + r.budget.computeTimeout(!pending.awaitsGrant()) + pending.extension
+	return pending.sentAt + max(pending.minTimeout, r.budget.computeTimeout(!pending.awaitsGrant())) + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders that match isCounted do not cover,
@@ -253,7 +277,7 @@ func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time
 	for range maxPartCount {
 		selected, found := r.search.takeOffer(rest)
 		if !found {
-			if !hasHealthyMatchmaker {
+			if !hasHealthyMatchmaker && r.host.Now() >= r.computeSearchTime() {
 				r.search.probeLikelyDonors()
 			}
 			break
@@ -348,11 +372,9 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	if err := r.sender.AdoptGrant(answer.Grant); err != nil {
 		return err
 	}
-	if !pending.isAnswered && r.host.Now()-pending.sentAt < minOrderTimeout {
-		// The earlier timeouts were those of paused hosts, and not of an overload.
-		r.budget.recordTimelyAnswer()
+	if !pending.isAnswered {
+		r.recordFirstResult(pending)
 	}
-	pending.isAnswered = true
 	r.links.setState(pending.matchmaker, linkHealthy)
 	continuesDirectExport := pending.matchmaker == 0 && pending.exportCount > 0
 	wasPending, isExport := pending.state != hasEnded, answer.IsExport || continuesDirectExport
@@ -392,6 +414,18 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	pending.isQueued = pending.isQueued || answer.IsExhausted
 	r.handleProgress()
 	return nil
+}
+
+func (r *requester) recordFirstResult(pending *sentOrder) {
+	pending.isAnswered = true
+	roundTrip := r.host.Now() - pending.sentAt
+	if roundTrip < minOrderTimeout {
+		// The earlier timeouts were those of paused hosts, and not of an overload.
+		r.budget.recordTimelyAnswer()
+	}
+	if pending.matchmaker != 0 {
+		pending.minTimeout = min(grantRoundTripCount*roundTrip, exportTimeout)
+	}
 }
 
 // countAwaited returns the count that the host relies on.
