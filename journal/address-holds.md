@@ -12,7 +12,7 @@ At commit 4c224661 the allocator had 121 methods. Each reason to hold an address
 |---|---|---|
 | The index of free addresses is in `hold.Table`. The allocator only chooses from it. | Keep it in the allocator, behind an observer | The quarantine changes holds too, and the invariant would span three packages. |
 | The reuse delay is a hold with a tier, and all delays are in one queue. | One queue per tier, as before | Each change of a deferral or reservation had to move and sort delays. The price is a walk past the older delays of pinned or deferred addresses, only on a host without a ready one. |
-| The allocator imports the quarantine, and they share one mutex. `quarantine.List` is the side that needs the lock, and `quarantine.Quarantine` the side that takes it. | The quarantine observes the allocator | A release and its quarantine must be one step, in the snapshot too. That needed nine hooks, and the allocator's internals exported. |
+| The allocator imports the quarantine, and they share one mutex. `quarantine.List` is the side that needs the lock, and `quarantine.Quarantine` the side that takes it. | The quarantine observes the allocator | A release and its quarantine must be one step, in the snapshot too. That would need about nine hooks, and the allocator's internals exported. Not built. |
 | A request states `IsConfigured` itself. | `PermitClaim` | The permission was shared state that had to be revoked on every path. |
 | "Allocated" is a row. | A separate set | Every use subtracted it anyway. |
 
