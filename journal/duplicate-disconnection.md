@@ -46,3 +46,7 @@ None without a duplicate. With one, both hosts scan their namespaces every 10 s.
 ## A mistake
 
 The first version required the reply's time to equal the time at which the claims were recorded. Every simulation passed, because virtual time stands still within an event. With real daemons and Podman no proof ever matched.
+
+## N437: a container with only an IPv6 address stayed connected
+
+A model acting as a tester found it. The search for the duplicate's interface listed only IPv4 addresses, so a container of a network with `"ipFamilies": ["IPv6"]` never counted as connected. It now looks for the allocation's address in each family (`TestDuplicateWithOnlyAnIPv6AddressLosesItsInterface`).

@@ -62,6 +62,36 @@ func requireSingleHolder(t *testing.T, network string) {
 	waitUntil(t, "the alarm ends", func() bool { return loser.readAlarms() == "[]" })
 }
 
+func TestDuplicateWithOnlyAnIPv6AddressLosesItsInterface(t *testing.T) {
+	runIsolated(t, podmanPrograms, func() {
+		configurePodman(t)
+		createSwitch(t)
+		var hosts []*routedHost
+		for number := 1; number <= 3; number++ {
+			started := startRoutedHost(t, number, "--cidr", fleetBlock, "--join", routedSeeds, "--install-routes", "all")
+			writeFile(t, "/etc/cni/net.d/"+started.address+".conflist", fmt.Sprintf(
+				`{"cniVersion": "1.0.0", "name": %q, "plugins": [{%s, "ipFamilies": ["IPv6"], %s}]}`,
+				started.address, vethNetwork, started.formatDaemonField(true)))
+			hosts = append(hosts, started)
+		}
+		owner, loser := hosts[0], hosts[2]
+		owner.runRinglet("init")
+		for _, local := range hosts {
+			local.waitUntilServing()
+		}
+		owner.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		waitUntil(t, "the loser has the prefix", func() bool { return strings.Contains(loser.runRinglet("block", "list"), ipv6Prefix) })
+		loser.startContainer()
+		require.Contains(t, loser.containerAddress, ":")
+		createDuplicate(loser.host, owner, loser.listAllocations()["cni/"+loser.address+"/"+loser.containerID+"/eth0"])
+		require.Equal(t, loser.containerAddress, owner.containerAddress)
+		require.NotContains(t, loser.runPodman("exec", loser.containerID, "ip", "link", "show", "eth0"), "UP")
+		require.Contains(t, owner.runPodman("exec", owner.containerID, "ip", "link", "show", "eth0"), "LOWER_UP")
+		loser.removeContainer()
+		owner.removeContainer()
+	})
+}
+
 // Docker tells its IPAM driver no namespace, so the scan must locate the container.
 func TestDuplicateDockerContainerLosesItsInterface(t *testing.T) {
 	runIsolated(t, slices.Concat([]string{"dockerd", "docker"}, containerdPrograms, podmanPrograms), func() {

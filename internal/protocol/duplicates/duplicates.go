@@ -22,7 +22,8 @@ import (
 // Container is a local allocation with the network namespaces that may have its address.
 type Container struct {
 	allocator.Allocation
-	Address    netip.Addr
+	// Addresses holds its address of each family of the plan. It may have either one alone.
+	Addresses  []netip.Addr
 	Namespaces []allocator.Namespace
 }
 
@@ -123,7 +124,11 @@ func (r *Resolver) locateContainer(allocation allocator.Allocation, done func(Co
 			namespaces = []allocator.Namespace{allocation.Namespace}
 		}
 		isHost := func(namespace allocator.Namespace) bool { return namespace.Inode == scan.Host.Inode }
-		address := r.host.State.Plan().ToAddress(allocation.Offset)
-		done(Container{allocation, address, slices.DeleteFunc(namespaces, isHost)})
+		plan := r.host.State.Plan()
+		addresses := []netip.Addr{plan.ToAddress(allocation.Offset)}
+		if plan.IPv6Prefix.IsValid() {
+			addresses = append(addresses, plan.ToIPv6Address(allocation.Offset))
+		}
+		done(Container{allocation, addresses, slices.DeleteFunc(namespaces, isHost)})
 	})
 }

@@ -28,7 +28,7 @@ func (i *Interfaces) IsConnected(container duplicates.Container, done func(isCon
 	isConnected := false
 	i.runInOrder(func() {
 		for _, namespace := range container.Namespaces {
-			hasInterface, _ := netns.Reference(namespace).IsConnected(container.Address)
+			hasInterface, _ := netns.Reference(namespace).IsConnected(container.Addresses)
 			isConnected = isConnected || hasInterface
 		}
 	}, func() { done(isConnected) })
@@ -40,7 +40,7 @@ func (i *Interfaces) Disconnect(container duplicates.Container, done func(isFoun
 	var failures error
 	i.runInOrder(func() {
 		for _, namespace := range container.Namespaces {
-			hasInterface, err := netns.Reference(namespace).Disconnect(container.Address)
+			hasInterface, err := netns.Reference(namespace).Disconnect(container.Addresses)
 			isFound = isFound || hasInterface
 			if !errors.Is(err, netns.ErrNotVisible) {
 				failures = errors.Join(failures, err)
