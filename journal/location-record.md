@@ -64,8 +64,8 @@ The remaining tests are the decision table, a seeded model of disks that come an
 
 ## Costs
 
-- **No lines were saved.** The aim was 800 fewer. The change removed about 580 from `internal/daemon`, but added about 560 in total. The rules that went had about 600 lines. Against that stand the record, the manifest, 150 lines of migration, the types and imports of three packages, and lines that now end at column 120. A real reduction needs fewer behaviours: bringing a moved state back from its archive takes about 250 lines, and could go if the daemon refused a moved state, but clones would then need an operator.
-- A commit tests one more flag. The first local entry after an upgrade or a move waits for two syncs of the root filesystem.
+- **No lines were saved.** The aim was 800 fewer. The change removed about 580 from `internal/daemon`, but the shipped code grew by 570 in total. The rules that went had about 600 lines. Against that stand the record, the manifest, 150 lines of migration, the types and imports of three packages, and lines that now end at column 120. A real reduction needs fewer behaviours: bringing a moved state back from its archive takes about 250 lines, and could go if the daemon refused a moved state, but clones would then need an operator.
+- A commit does the same work as before. In three alternating runs of `BenchmarkSync` with one caller on a shared machine, the medians were 339, 382 and 359 µs before and 379, 381 and 368 µs after on a disk, and 27 to 33 µs before and 26 to 29 µs after on a tmpfs. The first local entry after an upgrade or a move waits for two syncs of the root filesystem.
 - A host whose record cannot be written has no protection against a late mount. The mount record needed another writable directory, so a daemon with its own runtime directory and a read-only key must now set `location-dir`. `status` says so.
 - A late mount on such a host needs an operator, even if the running state is empty.
 - Returning to the original directory, after a copy has been started without `adopt-state`, needs `adopt-state`.
