@@ -70,6 +70,6 @@ func (f *Founder) completeBootstrap() {
 		f.countEvent("init_value_discarded")
 	}
 	f.vote = paxos.Acceptor{}
-	f.deleteUsedToken()
+	f.DeleteUsedToken()
 	f.finishInit(nil)
 }

@@ -236,7 +236,7 @@ func (f *Founder) handleInitAcceptance(from hostid.Node, message *acceptance) er
 		err := f.storeFirstState(run.value)
 		if err == nil {
 			f.config.HandleFounded()
-			f.deleteUsedToken()
+			f.DeleteUsedToken()
 		}
 		f.finishInit(err)
 	}

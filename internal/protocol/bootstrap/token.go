@@ -18,8 +18,9 @@ func (f *Founder) SetToken(token Token) { f.token = token }
 
 func (f *Founder) hasToken() bool { return f.token != nil && f.token.IsPresent() }
 
-// deleteUsedToken runs on every host that has a cluster, whichever host has founded it.
-func (f *Founder) deleteUsedToken() {
+// DeleteUsedToken runs on every host that has a cluster, whichever host has founded it.
+// A new key may have a token too, so the daemon calls it after each reload of the keys.
+func (f *Founder) DeleteUsedToken() {
 	if f.replica.Genesis() != nil && f.hasToken() {
 		f.environment.Log.RaiseBarrier()
 		f.token.Delete()

@@ -39,7 +39,7 @@ var gossipMutations = []Mutation{
 	removeTestedRule("founding-needs-no-token", Test{"internal/protocol/command", "TestInitNeedsAndDeletesTheToken"},
 		Edit{"protocol/bootstrap/init.go", "if run.lacksToken {", "if false {"}),
 	removeTestedRule("founding-keeps-token", Test{"internal/protocol/command", "TestInitNeedsAndDeletesTheToken"},
-		returnEarly("protocol/bootstrap/token.go", "deleteUsedToken()", "")),
+		returnEarly("protocol/bootstrap/token.go", "DeleteUsedToken()", "")),
 	removeTestedRule("no-audit", Test{"internal/protocol/overlay", "TestAuditSpreads"},
 		returnEarly("protocol/overlay/audit.go", "scheduleAudit(l *link)", "")),
 	removeTestedRule("recovery-trusts-vector", Test{"internal/protocol/overlay", "TestRecoveryMessageBrings"},
