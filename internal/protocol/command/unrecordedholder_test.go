@@ -101,6 +101,6 @@ func TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt(t *testing.T) {
 	require.NoError(t, owner.Release("static").Wait().Err)
 	cluster.RunFor(time.Minute)
 	err := owner.Claim(offset).Wait().Err
-	knownbug.ExpectFailure(t, "N376", err)
+	knownbug.ExpectFailure(t, "N376", err, "has reported an allocation or an interface with")
 	require.ErrorIs(t, err, allocator.ErrAddressInUse)
 }

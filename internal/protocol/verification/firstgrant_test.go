@@ -73,7 +73,7 @@ func TestHostWithANewEndpointAllocatesAtOnceAfterARestart(t *testing.T) {
 	if call.Latency >= 10*time.Millisecond {
 		violation = fmt.Errorf("a start beside free addresses took %s", call.Latency)
 	}
-	knownbug.ExpectFailure(t, "N372", violation)
+	knownbug.ExpectFailure(t, "N372", violation, "a start beside free addresses took")
 }
 
 // The image predates the adoption of the founder's range, which the clone adopts after its confirmation.

@@ -96,5 +96,5 @@ func TestRebootDoesNotWaitForAPausedHostThatNoRoundHasRecordedAtThePreviousEndpo
 	paused.Pause()
 	rebooted.Start()
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N399", rebooted.Node.CheckConfirmed())
+	knownbug.ExpectFailure(t, "N399", rebooted.Node.CheckConfirmed(), "accepts connections but does not answer")
 }

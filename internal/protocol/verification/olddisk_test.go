@@ -166,5 +166,5 @@ func TestRestoredHostsWaitForASeedThatTheirDisksLack(t *testing.T) {
 }
 
 func TestRestoredHostsWaitForASiteThatNeitherTheirDisksNorTheirSeedsName(t *testing.T) {
-	knownbug.ExpectFailure(t, "N125", restoreFirstSite(t, false))
+	knownbug.ExpectFailure(t, "N125", restoreFirstSite(t, false), "the restored hosts have confirmed each other")
 }

@@ -32,14 +32,14 @@ func TestRecentImageThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
 	cluster.Isolate(hosts[2])
 	hosts[2].RestoreDisk(image)
 	cluster.RunFor(verification.PeerTimeout)
-	knownbug.ExpectFailure(t, "K2", findDuplicate(t, hosts[2], hosts[0], 1))
+	knownbug.ExpectFailure(t, "K2", findDuplicate(t, hosts[2], hosts[0], 1), "has allocated offset")
 }
 
 func TestCutOffHostAllocatesAtOnceAfterAQuickReboot(t *testing.T) {
 	cluster, hosts := startCluster(t, 3)
 	cluster.Isolate(hosts[2])
 	hosts[2].Reboot()
-	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err)
+	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err, "is comparing its state with its peers")
 }
 
 func TestCutOffHostAllocatesAfterALongDowntime(t *testing.T) {
@@ -47,7 +47,8 @@ func TestCutOffHostAllocatesAfterALongDowntime(t *testing.T) {
 	cluster.Isolate(hosts[2])
 	rebootAfterLongDowntime(hosts[2])
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err)
+	knownbug.ExpectFailure(t, "K18", hosts[2].AllocateNext().Wait().Err,
+		"returns no address until a peer confirms its state")
 }
 
 func TestImageOfAnOnlyHostThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
@@ -59,7 +60,7 @@ func TestImageOfAnOnlyHostThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
 	cluster.Isolate(hosts[0])
 	hosts[0].RestoreOldDisk(image)
 	cluster.RunFor(verification.PeerTimeout)
-	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], joiner, 1))
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], joiner, 1), "has allocated offset")
 }
 
 func TestOutdatedMajorityThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
@@ -70,17 +71,19 @@ func TestOutdatedMajorityThatBootsCutOffAllocatesNoDuplicate(t *testing.T) {
 	hosts[0].RestoreOldDisk(image)
 	rebootAfterLongDowntime(hosts[1])
 	cluster.RunFor(verification.PeerTimeout)
-	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1), "has allocated offset")
 }
 
 func TestRestoredDonorAllocatesNoDuplicateOnceNoOtherSpaceIsLeft(t *testing.T) {
 	cluster, hosts := restoreDonorOfUnseenGrants(t)
-	knownbug.ExpectFailure(t, "K4", findDuplicate(t, hosts[3], hosts[4], cluster.CountUnusedAddresses()+1))
+	knownbug.ExpectFailure(t, "K4", findDuplicate(t, hosts[3], hosts[4], cluster.CountUnusedAddresses()+1),
+		"has allocated offset")
 }
 
 func TestCloneAllocatesNoDuplicateOnceNoOtherSpaceIsLeft(t *testing.T) {
 	cluster, original, clone := cloneCutOffHost(t)
-	knownbug.ExpectFailure(t, "K7", findDuplicate(t, clone, original, cluster.CountUnusedAddresses()+1))
+	knownbug.ExpectFailure(t, "K7", findDuplicate(t, clone, original, cluster.CountUnusedAddresses()+1),
+		"has allocated offset")
 }
 
 func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
@@ -98,7 +101,7 @@ func TestImageThatLacksAnAllocationThatNoPeerHeardOfIsStale(t *testing.T) {
 	if restored.IsServing() && restored.AllocateNext().Wait().Result == forgotten.Result {
 		violation = fmt.Errorf("offset %d was allocated twice", forgotten.Result)
 	}
-	knownbug.ExpectFailure(t, "N41", violation)
+	knownbug.ExpectFailure(t, "N41", violation, "was allocated twice")
 }
 
 // The former neighbors relay the count only once their links have failed.
@@ -132,7 +135,8 @@ func TestFalseDeclarationAboutACutOffHostCausesNoDuplicate(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.NoError(t, hosts[0].Reclaim(true, declared.ID()).Wait().Err)
 	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "K31", findDuplicate(t, hosts[0], declared, cluster.CountUnusedAddresses()+1))
+	knownbug.ExpectFailure(t, "K31", findDuplicate(t, hosts[0], declared, cluster.CountUnusedAddresses()+1),
+		"has allocated offset")
 }
 
 func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
@@ -147,7 +151,7 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	cluster.RunFor(verification.PeerTimeout)
 	require.Error(t, hosts[0].AllocateNext().Wait().Err)
 	cluster.RunFor(verification.RelayTimeout - verification.PeerTimeout)
-	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1))
+	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1), "has allocated offset")
 }
 
 func TestForgottenExportCausesNoDuplicateAfterABootOfOneSecond(t *testing.T) {
@@ -193,5 +197,5 @@ func TestCopyWithMemoryAllocatesNoDuplicate(t *testing.T) {
 	copied.ExcludeFromLedger()
 	cluster.Isolate(copied)
 	require.Equal(t, 1, hosts[2].AllocateMany(1))
-	knownbug.ExpectFailure(t, "K7", findDuplicate(t, copied, hosts[2], 1))
+	knownbug.ExpectFailure(t, "K7", findDuplicate(t, copied, hosts[2], 1), "has allocated offset")
 }

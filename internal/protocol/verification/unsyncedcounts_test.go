@@ -43,5 +43,6 @@ func TestImageIsStaleIfThePeersLosePowerASecondAfterItsLastAllocation(t *testing
 }
 
 func TestImageIsStaleIfThePeersLosePowerSoonAfterItsLastAllocation(t *testing.T) {
-	knownbug.ExpectFailure(t, "N231", checkImageAfterFleetPowerLoss(t, 0))
+	knownbug.ExpectFailure(t, "N231", checkImageAfterFleetPowerLoss(t, 0),
+		"the image serves, although it lacks an allocation")
 }
