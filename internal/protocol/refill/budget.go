@@ -11,9 +11,9 @@ const (
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond
 	maxTimeoutScore = 8
-	// grantRoundTripCount is how many round trips to its matchmaker a host waits for a grant. The grant passes up
-	// to three more hosts twice, each as busy as that matchmaker; see journal/bug-k28-lasting-overload.md.
-	grantRoundTripCount = 16
+	// grantRoundTripCount is how many round trips to its matchmaker a host waits for a grant. A higher count
+	// delays the retry after a paused donor; see journal/bug-k28-lasting-overload.md.
+	grantRoundTripCount = 8
 )
 
 // retryBudget sets how long a host relies on an order. Only a timeout causes a

@@ -80,10 +80,10 @@ func countDuringSlowGrant(t *testing.T, replyDelay, grantDelay time.Duration) ma
 	cluster.RunFor(2 * time.Second)
 	require.Zero(t, refilltest.CountFree(host))
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		switch {
-		case message.To == donor:
+		switch message.To {
+		case donor:
 			cluster.AfterFunc(grantDelay, message.Deliver)
-		case message.To == host:
+		case host:
 			cluster.AfterFunc(replyDelay, message.Deliver)
 		default:
 			message.Deliver()
@@ -100,12 +100,12 @@ func countDuringSlowGrant(t *testing.T, replyDelay, grantDelay time.Duration) ma
 }
 
 func TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated(t *testing.T) {
-	increase := countDuringSlowGrant(t, 10*time.Millisecond, 100*time.Millisecond)
+	increase := countDuringSlowGrant(t, 10*time.Millisecond, 60*time.Millisecond)
 	require.Zero(t, increase["refill.requests_timed_out"])
 }
 
 func TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch(t *testing.T) {
-	increase := countDuringSlowGrant(t, 25*time.Millisecond, 280*time.Millisecond)
+	increase := countDuringSlowGrant(t, 35*time.Millisecond, 260*time.Millisecond)
 	require.Zero(t, increase["refill.queries_flooded"])
 	require.Zero(t, increase["refill.probes_sent"])
 }
