@@ -354,6 +354,9 @@ func TestHostWithoutIPv6AddressReachesContainersOnItsLink(t *testing.T) {
 		address := neighbor.containerAddresses[1]
 		require.Equal(t, expectedSource, waitForExchange(t, local.namespace, neighbor.container, address))
 
+		// The neighbor must tell the host that its container has a smaller MTU than the link.
+		waitForSuccess(t, local.namespace.Command("busybox", "ping", "-c", "1", "-W", "1", "-s", "1440", address).Args...)
+
 		local.namespace.Run("ip6tables", "-t", "nat", "-A", "POSTROUTING", "-s", local.containerAddresses[1], "-j", "MASQUERADE")
 		require.Equal(t, expectedSource, waitForExchange(t, local.container, neighbor.container, address), "as kube-proxy masquerades")
 

@@ -29,8 +29,6 @@ type Tunnel struct {
 	HostAddresses []netip.Addr
 	// HostRouteMark is the bit of the packet mark that selects the route through the tunnel to another host's own address.
 	HostRouteMark uint32
-	// DerivedAddresses holds the hosts' own addresses that only the tunnel carries.
-	DerivedAddresses netip.Prefix
 	// Masquerades means that a container's connection to another host's own address needs no tunnel.
 	Masquerades bool
 	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
@@ -192,9 +190,6 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 			slices.Concat(isFromBlock, f.matchMemberAt(f.destinationOffset, true)),
 			&expr.Verdict{Kind: expr.VerdictJump, Chain: hostRoute.name},
 		)
-	}
-	if f.hasAddress(tunnel.DerivedAddresses.Addr()) {
-		prerouting.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, tunnel.DerivedAddresses), setMark...)
 	}
 	return hostRoute
 }

@@ -2,6 +2,7 @@ package routetable
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -41,9 +42,9 @@ var (
 	tunnelMAC = net.HardwareAddr{0x02, 0x52, 0, 0, 0, 1}
 	// tunnelAddress is never a source. On an interface without an address, a loose reverse path filter is strict.
 	tunnelAddress = netip.MustParseAddr("169.254.82.1")
-	// HostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
+	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
 	// tunnel.
-	HostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
+	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
 )
 
 // DeriveHostAddress returns the IPv6 address that the host at endpoint has in the tunnel.
@@ -51,7 +52,7 @@ func DeriveHostAddress(endpoint netip.Addr) netip.Addr {
 	if !endpoint.Is4() {
 		return endpoint
 	}
-	return embedAddress(HostAddressPrefix, endpoint)
+	return embedAddress(hostAddressPrefix, endpoint)
 }
 
 // ComputeTunnelMTU returns the size of the largest packet that a link with uplinkMTU carries from endpoint in VXLAN.
@@ -180,8 +181,8 @@ func (t *Table) RemoveTunnel() error {
 	return errors.Join(t.deleteLink(vxlanName), t.SetSourceRules(nil))
 }
 
-// SetSourceRules makes the packets from sources that have HostRouteMark, and no others, consult HostTable before the
-// main table.
+// SetSourceRules makes the packets from sources that have HostRouteMark consult HostTable before the main table. With
+// an IPv6 source, so does every packet for an address of DeriveHostAddress, including the host's own ICMP errors.
 func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 	installed, err := t.handle.RuleListFiltered(
 		netlink.FAMILY_ALL,
@@ -191,19 +192,24 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 	if err != nil {
 		return fmt.Errorf("list the routing rules: %w", err)
 	}
-	newRule := func(source netip.Prefix) *netlink.Rule {
+	if slices.ContainsFunc(sources, func(source netip.Prefix) bool { return source.Addr().Is6() }) {
+		sources = append(slices.Clone(sources), hostAddressPrefix)
+	}
+	newRule := func(prefix netip.Prefix) *netlink.Rule {
 		rule := netlink.NewRule()
-		rule.Src, rule.Table, rule.Priority, rule.Protocol = netipx.PrefixIPNet(
-			source,
-		), HostTable, sourceRulePriority, Protocol
-		rule.Mark, rule.Mask = HostRouteMark, new(uint32(HostRouteMark))
+		rule.Table, rule.Priority, rule.Protocol = HostTable, sourceRulePriority, Protocol
+		if prefix == hostAddressPrefix {
+			rule.Dst = netipx.PrefixIPNet(prefix)
+		} else {
+			rule.Src, rule.Mark, rule.Mask = netipx.PrefixIPNet(prefix), HostRouteMark, new(uint32(HostRouteMark))
+		}
 		return rule
 	}
 	var present []netip.Prefix
 	for _, rule := range installed {
-		if rule.Protocol == Protocol && rule.Src != nil {
-			source, _ := netipx.FromStdIPNet(rule.Src)
-			present = append(present, source)
+		if network := cmp.Or(rule.Src, rule.Dst); rule.Protocol == Protocol && network != nil {
+			prefix, _ := netipx.FromStdIPNet(network)
+			present = append(present, prefix)
 		}
 	}
 	for _, source := range sources {

@@ -174,7 +174,6 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		),
 		HostAddresses:     []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
 		HostRouteMark:     routetable.HostRouteMark,
-		DerivedAddresses:  routetable.HostAddressPrefix,
 		Masquerades:       i.config.Masquerades,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
 	}
