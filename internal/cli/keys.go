@@ -12,7 +12,6 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
-	"ringlet/internal/daemon"
 	"ringlet/internal/platform/clusterkey"
 )
 
@@ -27,7 +26,7 @@ func (app *application) newKeygenCommand() *cobra.Command {
 			if err := keys.CreateFileWithToken(arguments[0]); err != nil {
 				return err
 			}
-			return app.printResult(api.KeyList{Fingerprints: daemon.ListFingerprints(keys)}, func(text *printer) {
+			return app.printResult(api.KeyList{Fingerprints: keys.ListFingerprints()}, func(text *printer) {
 				text.printLinef("Wrote key %s to %s. Copy this file to every host, and keep it secret.", keys[0].Fingerprint(), arguments[0])
 				text.printLinef("Wrote %s, which permits one `ringlet init`. Keep it on only one host.", arguments[0]+clusterkey.TokenSuffix)
 			})
@@ -115,7 +114,7 @@ func removeKey(keys clusterkey.Keyring, fingerprint string) (clusterkey.Keyring,
 }
 
 func findKey(keys clusterkey.Keyring, fingerprint string) (int, error) {
-	fingerprints := daemon.ListFingerprints(keys)
+	fingerprints := keys.ListFingerprints()
 	index := slices.Index(fingerprints, strings.ToLower(strings.TrimSpace(fingerprint)))
 	if index < 0 {
 		// The argument is not repeated, since it could be a secret key given by mistake.
@@ -135,14 +134,14 @@ func (app *application) installKeys(ctx context.Context, path string, keys clust
 		return app.printKeys(keys, "No daemon runs in "+app.runtimeDirectory+"; the keys apply when it starts.")
 	case err != nil:
 		return fmt.Errorf("%s is updated, but the daemon has not reloaded it: %w", path, err)
-	case !slices.Equal(loaded.Fingerprints, daemon.ListFingerprints(keys)):
+	case !slices.Equal(loaded.Fingerprints, keys.ListFingerprints()):
 		return fmt.Errorf("%s is updated, but the daemon reads another file; repeat the command with the daemon's --key-file", path)
 	}
 	return app.printKeys(keys, "The daemon has reloaded the keys.")
 }
 
 func (app *application) printKeys(keys clusterkey.Keyring, note string) error {
-	return app.printResult(api.KeyList{Fingerprints: daemon.ListFingerprints(keys)}, func(text *printer) {
+	return app.printResult(api.KeyList{Fingerprints: keys.ListFingerprints()}, func(text *printer) {
 		text.printRow(keys[0].Fingerprint(), "presented and accepted")
 		for _, key := range keys[1:] {
 			text.printRow(key.Fingerprint(), "accepted")

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"sync"
 
-	"ringlet/internal/daemon"
+	"ringlet/internal/runtime/history"
 
 	"github.com/rs/zerolog/diode"
 )
@@ -77,5 +77,5 @@ func closeLogWriter(writer io.Closer) {
 		_ = writer.Close()
 		close(isClosed)
 	}()
-	daemon.AwaitLogOutput(isClosed)
+	history.AwaitLogOutput(isClosed)
 }

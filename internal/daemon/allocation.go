@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"errors"
 	"net/netip"
 
 	"ringlet/internal/api"
@@ -10,9 +9,9 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
-	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/scan"
 )
 
@@ -25,7 +24,7 @@ func (d *Daemon) Allocate(id string, body api.AllocationRequest, caller server.C
 func (d *Daemon) Release(id string, caller server.Caller) error {
 	i := d.current.Load()
 	scan.ProtectStartingContainer(i.node.Allocator, id, i.loop.Now())
-	return convertRequestError(i.requests.Release(id, caller))
+	return view.ConvertRequestError(i.requests.Release(id, caller))
 }
 
 // GetAllocation implements server.AllocationService.
@@ -34,14 +33,14 @@ func (d *Daemon) GetAllocation(id string) (api.Allocation, error) {
 	allocations, err := i.requests.Lookup(request.SelectID(id))
 	switch {
 	case err != nil:
-		return api.Allocation{}, convertRequestError(err)
+		return api.Allocation{}, view.ConvertRequestError(err)
 	case len(allocations) == 0:
 		return api.Allocation{}, api.NewError(api.NotFound, "%q holds no address on this host", id)
 	}
 	if err := i.node.Allocator.CheckOwned(allocations[0]); err != nil {
-		return api.Allocation{}, convertRequestError(err)
+		return api.Allocation{}, view.ConvertRequestError(err)
 	}
-	return i.describeAllocation(allocations[0]), nil
+	return view.DescribeAllocation(i.node.Allocator.Plan(), allocations[0]), nil
 }
 
 // ListAllocations implements server.AllocationService.
@@ -50,9 +49,9 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 	allocations, err := i.requests.Lookup(request.SelectAll)
 	list := api.AllocationList{Allocations: make([]api.Allocation, len(allocations))}
 	for index, allocation := range allocations {
-		list.Allocations[index] = i.describeAllocation(allocation)
+		list.Allocations[index] = view.DescribeAllocation(i.node.Allocator.Plan(), allocation)
 	}
-	return list, convertRequestError(err)
+	return list, view.ConvertRequestError(err)
 }
 
 // allocateAddress durably assigns the requested address to id, or else any.
@@ -69,31 +68,18 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 			allocation.Offset, err = i.convertRequestedAddresses(body)
 		}
 		if err != nil {
-			i.metrics.recordAllocation(0, false, err)
+			i.metrics.RecordAllocation(0, false, err)
 			return reply, err
 		}
 	}
 	result, err := i.allocateWithReplacement(allocation)
 	if err != nil {
-		return reply, convertRequestError(err)
+		return reply, view.ConvertRequestError(err)
 	}
 	i.runtimes.scanner.TrackNamespace(allocation.Namespace)
-	reply = i.describeAllocation(result.Allocation)
+	reply = view.DescribeAllocation(i.node.Allocator.Plan(), result.Allocation)
 	reply.Waited = result.HasWaited
 	return reply, nil
-}
-
-func (i *instance) describeAllocation(allocation allocator.Allocation) api.Allocation {
-	plan := i.node.Allocator.Plan()
-	addresses := &plan.FindEntry(allocation.Offset).Block
-	described := api.Allocation{
-		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
-		Attributes: api.Attributes{Name: allocation.Name, Namespace: api.Namespace(allocation.Namespace)},
-	}
-	if plan.IPv6Prefix.IsValid() {
-		described.IPv6Address, described.IPv6PrefixLength, described.IPv6Gateway = plan.ToIPv6Address(allocation.Offset), plan.IPv6Prefix.Bits(), plan.GetIPv6Gateway()
-	}
-	return described
 }
 
 // convertRequestedAddresses requires body to name at least one address.
@@ -124,37 +110,4 @@ func (i *instance) convertAddress(address netip.Addr) (block.Offset, error) {
 		return 0, api.NewError(api.InvalidRequest, "address %s is outside the cluster's block %s", address, plan.FormatPrefixes())
 	}
 	return offset, nil
-}
-
-// convertRequestError gives an error of package request its API code.
-func convertRequestError(err error) error {
-	if err == nil {
-		return nil
-	}
-	failure := api.ConvertError(err)
-	switch {
-	case errors.Is(err, allocator.ErrAddressInUse), errors.Is(err, allocator.ErrIDInUse):
-		failure.Code = api.AddressInUse
-	case errors.Is(err, allocator.ErrNoSpace):
-		failure.Code = api.NoSpace
-	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, allocator.ErrNotOwned),
-		errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrDisconnected), errors.Is(err, request.ErrSuperseded):
-		failure.Code = api.NotReady
-	case errors.Is(err, allocator.ErrReserved):
-		failure.Code = api.InvalidRequest
-	}
-	return failure
-}
-
-func convertStorageError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, storage.ErrClosed):
-		return errInstanceStopped
-	case errors.Is(err, storage.ErrStalled):
-		return api.NewError(api.StorageFailed, "%v; check the disk and the host's load, then retry: the daemon recovers without a restart", err)
-	default:
-		return api.NewError(api.StorageFailed, "%v; free space on the disk or repair it, then retry: the daemon recovers without a restart", err)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/protocol/view"
 )
 
 // getDriverState runs on the event loop.
@@ -13,7 +14,7 @@ func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.store.Abandoned.AddConflicts(&abandoned, i.node)
 	state := command.DriverState{HasImported: i.importHost.HasImported(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
-	for _, problem := range i.rejections.listRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
+	for _, problem := range i.rejections.ListRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
 		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)
 		state.Refusals = append(state.Refusals, audit.Refusal{Endpoint: remoteHost, Message: problem.Message})
 	}
@@ -37,7 +38,7 @@ func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, e
 		return api.LookupResult{}, err
 	}
 	if err := i.node.CheckAllocationsUsable(); err != nil {
-		return api.LookupResult{}, convertRequestError(err)
+		return api.LookupResult{}, view.ConvertRequestError(err)
 	}
 	return awaitLoop(i, api.OperationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
 }

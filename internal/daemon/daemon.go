@@ -19,7 +19,9 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
+	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/daemon/tuning"
+	"ringlet/internal/platform/advertise"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/statedir"
@@ -33,7 +35,7 @@ type Daemon struct {
 	config  Config
 	logger  *slog.Logger
 	current atomic.Pointer[instance]
-	metrics *requestMetrics
+	metrics *metrics.Requests
 	// stopServers holds one function per listener.
 	stopServers []func()
 	// isRuntimeRestorePending means that only the socket of a deleted runtime directory has been restored.
@@ -61,7 +63,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	}
 	tuning.TuneRuntime()
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
-	d := &Daemon{config: config, logger: logger, metrics: newRequestMetrics()}
+	d := &Daemon{config: config, logger: logger, metrics: metrics.NewRequests()}
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 }
 
 // Endpoint returns the HOST:PORT that peers dial.
-func (d *Daemon) Endpoint() string { return d.current.Load().endpoint }
+func (d *Daemon) Endpoint() string { return d.current.Load().advertised.Endpoint }
 
 // Wait serves until ctx ends or the host has left the cluster, then releases
 // all resources. Both are a success.
@@ -107,7 +109,7 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
 		case isClosed(current.moved) && ctx.Err() == nil:
-			d.logger.Warn("the host's address has changed", "previous", current.endpoint, "address", current.nextSeedRoute.source)
+			d.logger.Warn("the host's address has changed", "previous", current.advertised.Endpoint, "address", current.nextSeedRoute.Source)
 			if err := d.restartInstance(); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
@@ -132,14 +134,14 @@ func (d *Daemon) ReloadKeys() (clusterkey.Keyring, error) {
 	defer d.keyMutex.Unlock()
 	keys, err := clusterkey.ReadFile(d.config.KeyFile)
 	if err == nil {
-		err = d.current.Load().setKeys(keys)
+		err = d.current.Load().transport.SetKeys(keys)
 	}
 	if err != nil {
 		d.logger.Error("cannot reload the keys; the previous keys stay in use", "error", err)
 		return nil, err
 	}
 	d.keys = keys
-	d.logger.Info("reloaded the keys", "fingerprints", ListFingerprints(keys))
+	d.logger.Info("reloaded the keys", "fingerprints", keys.ListFingerprints())
 	return keys, nil
 }
 
@@ -154,19 +156,10 @@ func (d *Daemon) reloadChangedKeys() {
 	}
 }
 
-// ListFingerprints returns the fingerprint of each key, in order.
-func ListFingerprints(keys clusterkey.Keyring) []string {
-	fingerprints := make([]string, len(keys))
-	for index, key := range keys {
-		fingerprints[index] = key.Fingerprint()
-	}
-	return fingerprints
-}
-
 func (d *Daemon) replaceInstance() error {
 	d.keyMutex.Lock()
 	defer d.keyMutex.Unlock()
-	var route seedRoute
+	var route advertise.SeedRoute
 	if previous := d.current.Load(); previous != nil {
 		route = previous.nextSeedRoute
 	}

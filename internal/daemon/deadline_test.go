@@ -16,6 +16,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/bootstrap"
@@ -39,7 +40,7 @@ func startUnconnectedInstance(t *testing.T, cidr string) (*instance, *crashfs.Fi
 	require.NoError(t, err)
 	config.Block, err = block.New(netip.MustParsePrefix(cidr), netip.Addr{}, nil)
 	require.NoError(t, err)
-	i := &instance{config: config, logger: logger, metrics: newRequestMetrics(), loop: eventloop.Start(), store: store}
+	i := &instance{config: config, logger: logger, metrics: metrics.NewRequests(), loop: eventloop.Start(), store: store}
 	t.Cleanup(func() {
 		i.loop.Stop()
 		require.NoError(t, store.Close())

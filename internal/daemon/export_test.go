@@ -61,7 +61,7 @@ func (d *Daemon) AppendInOperation() error {
 // RunFenceHook returns once the hook has answered an empty query.
 func (d *Daemon) RunFenceHook() {
 	i, finished := d.current.Load(), make(chan struct{})
-	i.loop.Post(func() { i.runFenceHook(membership.HookQuery{}, func(membership.HookResult) { close(finished) }) })
+	i.loop.Post(func() { i.fenceHook.RunHook(membership.HookQuery{}, func(membership.HookResult) { close(finished) }) })
 	<-finished
 }
 

@@ -22,7 +22,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.PlanPath:          newQueryHandler(d, func(i *instance) api.Plan { return view.DescribePlan(i.node.Replica) }),
 		api.RingPath:          d.serveRing,
 		api.RoutesPath:        d.serveRoutes,
-		api.ProfilePath:       serveProfile,
+		api.ProfilePath:       server.ServeProfile,
 	} {
 		localServer.AddRoute(fasthttp.MethodGet, path, handler)
 	}
@@ -101,5 +101,5 @@ func (d *Daemon) serveKeyReload(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
-	return server.WriteJSON(request, api.KeyList{Fingerprints: ListFingerprints(keys)})
+	return server.WriteJSON(request, api.KeyList{Fingerprints: keys.ListFingerprints()})
 }

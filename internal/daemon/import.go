@@ -8,7 +8,7 @@ import (
 // newImportHost requires the node.
 func (i *instance) newImportHost(dataDirectory string) *importer.Host {
 	return &importer.Host{
-		Node: i.node, DataDirectory: dataDirectory, ConvertStorageError: convertStorageError,
+		Node: i.node, DataDirectory: dataDirectory,
 		RecordNamespaces: func() error {
 			_, err := i.runtimes.gcStore.ListCandidates(i.lifetime)
 			return err

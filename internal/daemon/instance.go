@@ -7,26 +7,33 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/daemon/metrics"
+	"ringlet/internal/platform/advertise"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/machineload"
 	"ringlet/internal/platform/transport"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/fencing"
+	"ringlet/internal/runtime/history"
 	"ringlet/internal/runtime/importer"
 	"ringlet/internal/runtime/isolation"
+	"ringlet/internal/runtime/rejections"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/runtime/scan"
+	"ringlet/internal/runtime/servicecidrs"
 )
 
 // repeatedLogInterval is the minimum time between logs of one recurring failure.
@@ -38,26 +45,23 @@ const repeatedLogInterval = 10 * time.Second
 type instance struct {
 	config      *Config
 	logger      *slog.Logger
-	metrics     *requestMetrics
+	metrics     *metrics.Requests
 	loop        *eventloop.Loop
 	environment *env.Environment
 	store       *savedstate.State
 	transport   *transport.Transport
-	endpoint    string
+	advertised  advertise.Selector
 	node        *node.Node
 	requests    *request.Service
 	commands    *command.Runner
 	routeWatch  routeWatch
 	runtimes    runtimes
-	// fenceHookErr is the result of the last run, at fenceHookRunAt. Only the event loop uses them.
-	fenceHookErr   error
-	fenceHookRunAt time.Duration
+	fenceHook   *fencing.Runner
 
 	routeInstaller routes.Reconciler
 
 	importHost   *importer.Host
-	fingerprints atomic.Pointer[[]string]
-	rejections   rejectionList
+	rejections   rejections.List
 	rejectionLog rate.Sometimes
 
 	// verified is closed when the node is past node.Verifying, left when the host
@@ -65,28 +69,29 @@ type instance struct {
 	verified, left, stale chan struct{}
 	staleness             savedstate.Staleness
 	startLastAlive        sync.Once
-	// lacksAddress means that endpoint is a fallback, because the machine had no route to a seed at the start.
-	lacksAddress bool
 
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
-	moved                    chan struct{}
-	seedRoute, nextSeedRoute seedRoute
+	moved         chan struct{}
+	nextSeedRoute advertise.SeedRoute
 
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
-func startInstance(config *Config, logger *slog.Logger, metrics *requestMetrics, keys clusterkey.Keyring, route seedRoute) (*instance, error) {
+func startInstance(config *Config, logger *slog.Logger, requestMetrics *metrics.Requests, keys clusterkey.Keyring, route advertise.SeedRoute) (*instance, error) {
 	store, err := savedstate.Open(config.Storage, logger)
 	if err != nil {
 		return nil, err
 	}
 	i := &instance{
-		config: config, logger: logger, metrics: metrics, loop: eventloop.Start(), store: store,
+		config: config, logger: logger, metrics: requestMetrics, loop: eventloop.Start(), store: store,
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
-		moved: make(chan struct{}), seedRoute: route,
+		moved: make(chan struct{}),
+		advertised: advertise.Selector{
+			Configured: config.Advertise, Seeds: config.Seeds, DataDirectory: config.Storage.DataDirectory, Route: route,
+		},
 	}
 	i.lifetime, i.cancel = context.WithCancel(context.Background())
 	i.environment = newEnvironment(i.loop, store, logger)
@@ -104,7 +109,6 @@ func newEnvironment(loop env.Loop, log env.Appender, logger *slog.Logger) *env.E
 
 func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	progress := i.store.LoadProgress()
-	i.fingerprints.Store(new(ListFingerprints(keys)))
 	i.transport, err = transport.Listen(transport.Config{
 		ListenAddress: i.config.Listen, Keys: keys, Loop: i.loop, SyncLog: i.store.SyncPromise, ReportRejection: i.recordRejection,
 		FormatDialerLabel: func() string { return i.node.Overlay.FormatDialerLabel() },
@@ -112,9 +116,15 @@ func (i *instance) startComponents(keys clusterkey.Keyring) (err error) {
 	if err != nil {
 		return err
 	}
-	if i.endpoint, err = i.selectEndpoint(i.transport.Address()); err != nil {
+	if err := i.advertised.SelectEndpoint(i.lifetime, i.transport.Address()); err != nil {
 		return err
 	}
+	i.goroutines.Go(func() {
+		i.nextSeedRoute = i.advertised.AwaitMove(i.lifetime, i.logger)
+		if i.nextSeedRoute.Source != nil {
+			close(i.moved)
+		}
+	})
 	started := make(chan error)
 	i.loop.Post(func() { started <- i.startNode(progress) })
 	if err := <-started; err != nil {
@@ -134,10 +144,10 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.runtimes.scanMode = scanMode
 	i.node = node.New(node.Config{
 		Scanner: i.startScan, ReadNetwork: i.newNetworkReader(), Boot: i.config.getBoot(),
-		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.endpoint, MachineID: i.config.MachineID,
+		Name: i.config.Name, Site: i.config.Site, KeepsStoredSite: i.config.KeepsStoredSite, Endpoint: i.advertised.Endpoint, MachineID: i.config.MachineID,
 		Seeds: i.config.Seeds, Block: i.config.Block, ReuseDelay: i.config.ReuseDelay,
 		ClusterID: i.config.ClusterID, InitListenDuration: i.config.InitListenDuration,
-		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: isMachineBusy, UrgentLoop: i.loop.WithUrgentTimers(),
+		SaveProgress: i.saveProgress, SyncLog: i.syncLog, SyncOutput: i.syncOutput, IsMachineBusy: machineload.IsBusy, UrgentLoop: i.loop.WithUrgentTimers(),
 		Interfaces: isolation.NewInterfaces(i.loop.Post, func(offset block.Offset) error { return i.runtimes.cleanup.RemoveMappings(offset) }),
 		HandleStale: func(reason string) {
 			i.staleness = savedstate.CaptureStaleness(i.node, reason)
@@ -145,7 +155,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		},
 	}, i.environment, i.transport)
 	i.node.Allocator.Quarantine.SetHostNamespace(scan.IdentifyHostNamespace())
-	i.node.Verifier.SetAliasCheck(i.isEndpointAlias)
+	i.node.Verifier.SetAliasCheck(i.advertised.IsAlias)
 	i.node.Founder.SetToken(foundingToken{i})
 	i.requests = i.newRequestService()
 	i.importHost = i.newImportHost(i.config.Storage.DataDirectory)
@@ -153,15 +163,18 @@ func (i *instance) startNode(progress verification.Progress) error {
 		return err
 	}
 	i.markEarlierBoot(progress)
-	if i.config.FenceHook.Path != "" {
-		i.node.Membership.SetFenceHook(i.runFenceHook)
-	}
-	i.commands = command.NewRunner(i.environment, i.node, command.Driver{ReadInterfaces: readHostInterfaces, GetState: i.getDriverState, RunInBackground: i.runInBackground, ReadServiceCIDRs: i.readServiceCIDRs})
+	i.fenceHook = fencing.NewRunner(i.lifetime, i.config.FenceHook, i.environment, i.node, i.runInBackground)
+	i.commands = command.NewRunner(i.environment, i.node, command.Driver{
+		ReadInterfaces: readHostInterfaces, GetState: i.getDriverState, RunInBackground: i.runInBackground,
+		ReadServiceCIDRs: func() ([]netip.Prefix, error) {
+			return servicecidrs.ReadFromAgent(i.lifetime, i.config.Storage.RuntimeDirectory)
+		},
+	})
 	i.watchRoutes()
 	i.openCleanupQueue()
 	i.startScanner()
 	i.startHistory()
-	i.logRingChanges()
+	history.LogRingChanges(i.lifetime, i.node.Replica, i.logger)
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
 	if err = i.node.Start(i.store.VerifyRestore(progress, i.node.CountMembers() > 1)); err == nil {
 		err = i.store.LoadInheritance(i.node)
@@ -171,7 +184,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 		i.transport.Shutdown()
 		return err
 	}
-	for _, notice := range i.describeServiceOverlaps() {
+	for _, notice := range servicecidrs.DescribeOverlaps(i.node.Replica, i.config.ServiceCIDRs) {
 		i.logger.Error(notice)
 	}
 	i.importHost.LoadState()
@@ -198,18 +211,10 @@ func (i *instance) shutDown(archiveReason string) error {
 	return i.store.Close()
 }
 
-func (i *instance) setKeys(keys clusterkey.Keyring) error {
-	err := i.transport.SetKeys(keys)
-	if err == nil {
-		i.fingerprints.Store(new(ListFingerprints(keys)))
-	}
-	return err
-}
-
 // recordRejection ignores handshakes that merely timed out or were cancelled.
 func (i *instance) recordRejection(remote net.Addr, cause error) {
 	if errors.Is(cause, clusterkey.ErrUnknownKey) {
-		i.rejections.addRejection(remote, cause)
+		i.rejections.Add(remote, cause)
 		i.rejectionLog.Do(func() { i.logger.Warn("refused a peer", "address", remote.String(), "error", cause) })
 		i.loop.Post(func() { i.node.Overlay.RecordUnknownKey(remote.String(), transport.GetDialerLabel(cause)) })
 	}

@@ -4,12 +4,11 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // queryTimeout is reached only if the event loop is blocked.
 const queryTimeout = 10 * time.Second
-
-var errInstanceStopped = &api.Error{Code: api.NotReady, Message: "the daemon is stopping, or rejoining under a new identity; retry shortly"}
 
 // awaitLoop runs start on the event loop and waits until it calls done, which it
 // must do at most once.
@@ -26,7 +25,7 @@ func awaitLoop[Result any](i *instance, timeout time.Duration, start func(done f
 	case err := <-finished:
 		return result, err
 	case <-i.loop.Stopped():
-		return zero, errInstanceStopped
+		return zero, savedstate.ErrClosed
 	case <-time.After(timeout):
 		return zero, api.NewError(api.NotReady, "the request did not complete within %s and may still take effect; check the host's load and retry", timeout)
 	}
@@ -45,7 +44,7 @@ func runOperation[Result any](i *instance, start func(done func(Result, error)))
 	result, err := awaitLoop(i, api.OperationTimeout, func(done func(Result, error)) {
 		if err := i.store.Err(); err != nil {
 			var zero Result
-			done(zero, convertStorageError(err))
+			done(zero, savedstate.ConvertError(err))
 			return
 		}
 		start(func(value Result, err error) {
@@ -56,7 +55,7 @@ func runOperation[Result any](i *instance, start func(done func(Result, error)))
 	if err != nil {
 		return result, err
 	}
-	return result, convertStorageError(i.store.SyncPromise(barrier))
+	return result, savedstate.ConvertError(i.store.SyncPromise(barrier))
 }
 
 // runInBackground runs work on another goroutine, and then done on the event loop.

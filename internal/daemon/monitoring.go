@@ -1,11 +1,14 @@
 package daemon
 
 import (
+	"log/slog"
+
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/server"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/history"
 )
 
 // maxMonitoringConnectionCount limits the --metrics-listen server, which is unauthenticated.
@@ -45,4 +48,21 @@ func (d *Daemon) serveMetrics(request *fasthttp.RequestCtx) error {
 		d.metrics.WriteText(request, &overview)
 	}
 	return err
+}
+
+// startHistory must precede the first request.
+func (i *instance) startHistory() {
+	handler := i.config.HistoryHandler
+	if handler == nil || !handler.Enabled(i.lifetime, slog.LevelInfo) {
+		return
+	}
+	writer := &history.Writer{
+		Handler: handler, Flush: i.config.FlushHistory, Allocator: i.node.Allocator, Loop: i.loop,
+		CountDropped: i.metrics.DroppedHistoryLines.Add,
+	}
+	isWritten := writer.Start()
+	i.goroutines.Go(func() {
+		<-i.loop.Stopped()
+		history.AwaitLogOutput(isWritten)
+	})
 }

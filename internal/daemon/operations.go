@@ -23,6 +23,14 @@ func (i *instance) initCluster(request api.InitRequest) (api.InitResult, error) 
 	return api.InitResult{ClusterID: result.Cluster.String(), IsNew: result.IsNew, IsImporting: result.IsImporting, MemberCount: result.MemberCount}, err
 }
 
+func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, error) {
+	change, err := view.ConvertPlanChange(request)
+	if err != nil {
+		return api.PlanChangeResult{}, api.NewError(api.InvalidRequest, "%v", err)
+	}
+	return runCommand(i, i.commands.ChangePlan, command.PlanRequest{Cancellation: request.Cancellation, Change: change, AllowsRouted: request.AllowsRouted, SkipsSilent: request.SkipsSilent})
+}
+
 func (i *instance) finishImport(request api.ImportFinishRequest) (api.Empty, error) {
 	return runCommand(i, i.commands.FinishImport, request)
 }

@@ -6,6 +6,8 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // shortageLifetime is how long a refusal shows that no space is in reach. It spaces the searches of CNI STATUS.
@@ -22,7 +24,7 @@ func (i *instance) newRequestService() *request.Service {
 
 func (d requestDriver) Now() time.Duration { return d.instance.loop.Now() }
 
-func (d requestDriver) CheckStorage() error { return convertStorageError(d.instance.store.Err()) }
+func (d requestDriver) CheckStorage() error { return savedstate.ConvertError(d.instance.store.Err()) }
 
 func (d requestDriver) Sync(sequence uint64, deadline time.Duration, done func(error)) {
 	done(d.instance.syncRequest(sequence, d.instance.loop.ToSystemTime(deadline)))
@@ -39,7 +41,7 @@ func (d requestDriver) Await(deadline time.Duration, start func(finish func()), 
 	select {
 	case <-finished:
 	case <-loop.Stopped():
-		err = errInstanceStopped
+		err = savedstate.ErrClosed
 	case <-time.After(deadline - loop.Now()):
 		if !isClosed(finished) {
 			err = request.ErrLoopTimeout
@@ -52,12 +54,12 @@ func (d requestDriver) RecordAllocation(duration time.Duration, hasWaited bool, 
 	if errors.Is(err, allocator.ErrNoSpace) {
 		d.instance.runtimes.shortageEnd.Store(int64(d.Now() + shortageLifetime))
 	}
-	d.instance.metrics.recordAllocation(duration, hasWaited, convertRequestError(err))
+	d.instance.metrics.RecordAllocation(duration, hasWaited, view.ConvertRequestError(err))
 }
 
 func (d requestDriver) RecordRelease(id string, err error) {
 	if err == nil {
 		d.instance.store.Abandoned.RemoveAllocation(id)
 	}
-	d.instance.metrics.recordRelease(err)
+	d.instance.metrics.RecordRelease(err)
 }

@@ -6,19 +6,11 @@ import (
 	"time"
 
 	"ringlet/internal/api"
-	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/runtime/companion"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
 	"ringlet/internal/runtime/routes/probe"
 	"ringlet/internal/runtime/scan"
-)
-
-var (
-	_ = metrics.DefineGauge("installed_routes", "Routes that --install-routes keeps in the kernel.",
-		func(o *api.Overview) int { return o.Routes.InstalledCount })
-	_ = metrics.DefineFlag("routes_failed", "1 while routes, forwarding or masquerading need an operator. `ringlet status` has the cause.",
-		func(o *api.Overview) bool { return len(o.Routes.ListProblems()) > 0 })
 )
 
 // watchTimeout is when a request for changed routes returns the unchanged ones.
@@ -51,7 +43,7 @@ func (i *instance) installRoutes() {
 		return
 	}
 	config := i.config.getRoutesConfig()
-	config.Endpoint, config.ListRecentAddresses = i.endpoint, i.routeWatch.released.ListAddresses
+	config.Endpoint, config.ListRecentAddresses = i.advertised.Endpoint, i.routeWatch.released.ListAddresses
 	routes.PrepareTunnel(config)
 	select {
 	case <-i.verified:

@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/platform/netns"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/cleanup"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
@@ -108,7 +109,7 @@ func (d *Daemon) serveAttachmentRelease(exchange *fasthttp.RequestCtx) error {
 		err = i.requests.ReleaseAttachments([]request.Attachment{{ID: body.ID, Namespace: allocator.Namespace(body.Namespace), Caller: server.GetCaller(exchange)}})
 	}
 	if err != nil {
-		return convertRequestError(err)
+		return view.ConvertRequestError(err)
 	}
 	return server.WriteJSON(exchange, api.Empty{})
 }

@@ -6,25 +6,9 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/quarantine"
-	"ringlet/internal/daemon/metrics"
 	"ringlet/internal/protocol/gate"
 	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/scan"
-)
-
-var (
-	_ = metrics.DefineGauge("configured_unallocated_addresses", "Addresses that an interface of this host has without an allocation.",
-		func(overview *api.Overview) int { return overview.Kernel.UnallocatedCount })
-	_ = metrics.DefineGauge("configured_duplicate_addresses", "Addresses that several network namespaces of this host have.",
-		func(overview *api.Overview) int { return overview.Kernel.DuplicateCount })
-	_ = metrics.DefineGauge("suspected_leaks", "Allocations whose container neither the kernel nor a runtime shows.",
-		func(overview *api.Overview) int { return overview.Kernel.SuspectedLeakCount })
-	_ = metrics.DefineGauge("gated_addresses", "Addresses without an allocation that no namespace scan has passed yet.",
-		func(overview *api.Overview) int { return overview.Kernel.GatedCount })
-	_ = metrics.DefineFlag("scan_incomplete", "1 if the latest namespace scan failed, or the running one has taken over a second.",
-		func(overview *api.Overview) bool { return overview.Kernel.ScanError != "" })
-	_ = metrics.DefineFlag("scan_restricted", "1 if the daemon may not inspect every network namespace.",
-		func(overview *api.Overview) bool { return overview.Kernel.Restriction != "" })
 )
 
 func (c *Config) getBoot() allocator.Boot { return hashBootID(c.Storage.Machine.BootID) }

@@ -5,6 +5,8 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/savedstate"
+	"ringlet/internal/runtime/servicecidrs"
 )
 
 // buildStatus runs on the event loop.
@@ -14,7 +16,7 @@ func (i *instance) buildStatus() api.Status {
 	status.BytesSent, status.BytesReceived, status.BytesSentBySite = traffic.BytesSent, traffic.BytesReceived, traffic.BytesSentBySite
 	status.FramesSent, status.LinkCount = traffic.FramesSent, i.transport.CountLinks()
 	status.Version, status.Counters = i.config.Version, maps.Clone(i.environment.Counters)
-	if err := convertStorageError(i.store.Err()); err != nil {
+	if err := savedstate.ConvertError(i.store.Err()); err != nil {
 		status.StorageError = err.Error()
 	}
 	return status
@@ -23,10 +25,10 @@ func (i *instance) buildStatus() api.Status {
 // buildOverview runs on the event loop.
 func (i *instance) buildOverview() api.Overview {
 	overview := view.BuildOverview(i.node, i.buildStatus())
-	overview.PeerProblems = append(overview.PeerProblems, i.rejections.listRecent()...)
+	overview.PeerProblems = append(overview.PeerProblems, i.rejections.ListRecent()...)
 	i.store.AddNotices(&overview)
-	overview.Notices = append(overview.Notices, i.describeServiceOverlaps()...)
-	i.reportFenceHook(&overview)
+	overview.Notices = append(overview.Notices, servicecidrs.DescribeOverlaps(i.node.Replica, i.config.ServiceCIDRs)...)
+	i.fenceHook.AddReport(&overview)
 	if overview.StorageError != "" {
 		// This host cannot answer its peers, so their silence says nothing about them.
 		overview.UnreachableHosts = nil

@@ -36,12 +36,12 @@ func (i *instance) reportStorageHealth(err error) {
 func (i *instance) syncRequest(sequence uint64, deadline time.Time) error {
 	isDiskSlow, err := i.store.SyncRequest(sequence, deadline)
 	if isDiskSlow {
-		i.metrics.slowSyncs.Inc()
+		i.metrics.SlowSyncs.Inc()
 	}
 	if errors.Is(err, savedstate.ErrOverloaded) {
 		return err
 	}
-	return convertStorageError(err)
+	return savedstate.ConvertError(err)
 }
 
 // syncLog implements changecount.SyncLog.

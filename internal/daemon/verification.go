@@ -4,6 +4,8 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // saveProgress runs on the event loop.
@@ -20,7 +22,9 @@ func (i *instance) saveProgress(progress verification.Progress) {
 	}
 }
 
-func (i *instance) recordLastAlive() { i.store.RecordLastAlive(i.lifetime, i.endpoint, i.lacksAddress) }
+func (i *instance) recordLastAlive() {
+	i.store.RecordLastAlive(i.lifetime, i.advertised.Endpoint, i.advertised.LacksAddress)
+}
 
 // awaitVerification delays a query whose answer a stale state would falsify.
 func (i *instance) awaitVerification() error {
@@ -28,9 +32,9 @@ func (i *instance) awaitVerification() error {
 		i.node.AwaitVerification(i.loop.Now()+refill.RequestTimeout, func(err error) { done(api.Empty{}, err) })
 	})
 	if i.node.IsStale() {
-		return errInstanceStopped
+		return savedstate.ErrClosed
 	}
-	return convertRequestError(err)
+	return view.ConvertRequestError(err)
 }
 
 func (i *instance) confirmState(api.Empty) (api.Empty, error) {

@@ -1,8 +1,8 @@
 // Package metrics exports Prometheus metrics. Every name gets the prefix "ringlet_".
 //
-// A value that is in the host's overview needs one package-level declaration:
+// A value that is in the host's overview needs one declaration in overview.go:
 //
-//	var _ = metrics.DefineGauge("members", "Hosts in the cluster.", func(o *api.Overview) int { return o.MemberCount })
+//	var _ = defineGauge("members", "Hosts in the cluster.", func(o *api.Overview) int { return o.MemberCount })
 //
 // Code outside the event loop counts in a collector of the daemon's Registry.
 //
@@ -42,14 +42,14 @@ var definitions []*Definition
 
 type number interface{ ~int | ~uint64 | ~float64 }
 
-// DefineGauge defines a gauge without labels.
-func DefineGauge[N number](name, help string, getValue func(*api.Overview) N) *Definition {
+// defineGauge defines a gauge without labels.
+func defineGauge[N number](name, help string, getValue func(*api.Overview) N) *Definition {
 	return defineScalar("gauge", prefix+name, help, getValue)
 }
 
-// DefineFlag defines a gauge that is 1 while isSet reports true, and otherwise 0.
-func DefineFlag(name, help string, isSet func(*api.Overview) bool) *Definition {
-	return DefineGauge(name, help, func(overview *api.Overview) int {
+// defineFlag defines a gauge that is 1 while isSet reports true, and otherwise 0.
+func defineFlag(name, help string, isSet func(*api.Overview) bool) *Definition {
+	return defineGauge(name, help, func(overview *api.Overview) int {
 		if isSet(overview) {
 			return 1
 		}
@@ -57,18 +57,18 @@ func DefineFlag(name, help string, isSet func(*api.Overview) bool) *Definition {
 	})
 }
 
-// DefineCounter defines a counter without labels. name must end in "_total".
-func DefineCounter[N number](name, help string, getValue func(*api.Overview) N) *Definition {
+// defineCounter defines a counter without labels. name must end in "_total".
+func defineCounter[N number](name, help string, getValue func(*api.Overview) N) *Definition {
 	return defineScalar("counter", prefix+name, help, getValue)
 }
 
-// DefineLabeledGauge defines a gauge with one sample per value of label.
-func DefineLabeledGauge[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
+// defineLabeledGauge defines a gauge with one sample per value of label.
+func defineLabeledGauge[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
 	return defineVector("gauge", prefix+name, help, label, getValues)
 }
 
-// DefineLabeledCounter defines a counter with one sample per value of label.
-func DefineLabeledCounter[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
+// defineLabeledCounter defines a counter with one sample per value of label.
+func defineLabeledCounter[N number](name, help, label string, getValues func(*api.Overview) map[string]N) *Definition {
 	return defineVector("counter", prefix+name, help, label, getValues)
 }
 

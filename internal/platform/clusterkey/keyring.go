@@ -157,3 +157,12 @@ func (keys Keyring) validateCount(path string) error {
 	}
 	return nil
 }
+
+// ListFingerprints returns the fingerprint of each key, in order.
+func (keys Keyring) ListFingerprints() []string {
+	fingerprints := make([]string, len(keys))
+	for index, key := range keys {
+		fingerprints[index] = key.Fingerprint()
+	}
+	return fingerprints
+}

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/savedstate"
 )
 
 // Host is the daemon's side of an import: it decides, and remembers, whether this host's is complete.
@@ -20,8 +21,7 @@ type Host struct {
 	// AwaitLoop runs start on the event loop, and returns the error that it passes to done.
 	AwaitLoop func(start func(done func(error))) error
 	// RecordNamespaces gives each allocation the namespace in which a new scan finds its address.
-	RecordNamespaces    func() error
-	ConvertStorageError func(error) error
+	RecordNamespaces func() error
 
 	hasImported atomic.Bool
 }
@@ -46,14 +46,14 @@ func (h *Host) HasImported() bool { return h.hasImported.Load() }
 func (h *Host) SetState(state api.ImportState) error {
 	h.hasImported.Store(false)
 	if !state.IsComplete {
-		return h.ConvertStorageError(os.RemoveAll(h.getMarkerPath()))
+		return savedstate.ConvertError(os.RemoveAll(h.getMarkerPath()))
 	}
 	if err := errors.Join(h.ClaimConfigured(state.IsForced), h.AwaitLoop(h.publishClaims)); err != nil {
 		return fmt.Errorf("this host's import is incomplete: %w", err)
 	}
 	err := os.WriteFile(h.getMarkerPath(), nil, 0o600)
 	h.hasImported.Store(err == nil)
-	return h.ConvertStorageError(err)
+	return savedstate.ConvertError(err)
 }
 
 // publishClaims makes every host route this host's imported addresses, and the gated ones that its input lacks.

@@ -1,4 +1,4 @@
-package daemon
+package rejections
 
 import (
 	"net"
@@ -13,14 +13,14 @@ import (
 
 func TestEachRecentlyRefusedHostIsListedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var list rejectionList
+		var list List
 		for index := range 2 * maxRejectionCount {
 			for port := range 2 {
-				list.addRejection(&net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(index)), Port: port}, clusterkey.ErrUnknownKey)
+				list.Add(&net.TCPAddr{IP: net.IPv4(192, 0, 2, byte(index)), Port: port}, clusterkey.ErrUnknownKey)
 			}
-			require.Len(t, list.listRecent(), min(index+1, maxRejectionCount))
+			require.Len(t, list.ListRecent(), min(index+1, maxRejectionCount))
 		}
 		time.Sleep(rejectionRetention)
-		require.Empty(t, list.listRecent())
+		require.Empty(t, list.ListRecent())
 	})
 }

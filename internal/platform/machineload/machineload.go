@@ -1,4 +1,5 @@
-package daemon
+// Package machineload reads the number of runnable threads.
+package machineload
 
 import (
 	"fmt"
@@ -6,9 +7,9 @@ import (
 	"runtime"
 )
 
-// isMachineBusy reports whether other threads occupy half of the processors at this moment.
+// IsBusy reports whether other threads occupy half of the processors at this moment.
 // A machine that resumes from a pause has that much work queued up.
-func isMachineBusy() bool {
+func IsBusy() bool {
 	content, _ := os.ReadFile("/proc/loadavg") // Without it, the machine counts as idle.
 	return 2*(parseRunnableCount(string(content))-1) >= runtime.NumCPU()
 }

@@ -1,4 +1,5 @@
-package daemon
+// Package rejections remembers the inbound peer connections that have failed authentication.
+package rejections
 
 import (
 	"net"
@@ -25,13 +26,14 @@ type rejection struct {
 	dialerLabel string
 }
 
-// rejectionList holds the latest rejection of each remote IP address, oldest first.
-type rejectionList struct {
+// List holds the latest rejection of each remote IP address, oldest first.
+type List struct {
 	mutex      sync.Mutex
 	rejections []rejection
 }
 
-func (l *rejectionList) addRejection(remote net.Addr, cause error) {
+// Add replaces any earlier rejection of remote's IP address.
+func (l *List) Add(remote net.Addr, cause error) {
 	remoteHost, _, _ := net.SplitHostPort(remote.String())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -40,11 +42,13 @@ func (l *rejectionList) addRejection(remote net.Addr, cause error) {
 		rejection{api.PeerProblem{Endpoint: remote.String(), Message: cause.Error(), IsRefusal: true}, remoteHost, time.Now(), transport.GetDialerLabel(cause)})
 }
 
-func (l *rejectionList) listRecent() []api.PeerProblem {
-	return l.listRecentExcept(func(string) bool { return false })
+// ListRecent returns the rejections of the last rejectionRetention.
+func (l *List) ListRecent() []api.PeerProblem {
+	return l.ListRecentExcept(func(string) bool { return false })
 }
 
-func (l *rejectionList) listRecentExcept(isExcluded func(dialerLabel string) bool) (problems []api.PeerProblem) {
+// ListRecentExcept is ListRecent without the dialers for which isExcluded reports true.
+func (l *List) ListRecentExcept(isExcluded func(dialerLabel string) bool) (problems []api.PeerProblem) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, recorded := range l.rejections {

@@ -1,4 +1,4 @@
-package daemon
+package server
 
 import (
 	"runtime/pprof"
@@ -11,8 +11,8 @@ import (
 
 const maxProfileSeconds = 300
 
-// serveProfile replies with the pprof profile that the query parameter "name" selects.
-func serveProfile(request *fasthttp.RequestCtx) error {
+// ServeProfile replies with the pprof profile that the query parameter "name" selects.
+func ServeProfile(request *fasthttp.RequestCtx) error {
 	name := string(request.QueryArgs().Peek("name"))
 	if profile := pprof.Lookup(name); profile != nil {
 		return profile.WriteTo(request, 0)
