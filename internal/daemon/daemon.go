@@ -132,15 +132,17 @@ func (d *Daemon) Wait(ctx context.Context) error {
 func (d *Daemon) ReloadKeys() (clusterkey.Keyring, error) {
 	d.keyMutex.Lock()
 	defer d.keyMutex.Unlock()
+	current := d.current.Load()
 	keys, err := clusterkey.ReadFile(d.config.KeyFile)
 	if err == nil {
-		err = d.current.Load().transport.SetKeys(keys)
+		err = current.transport.SetKeys(keys)
 	}
 	if err != nil {
 		d.logger.Error("cannot reload the keys; the previous keys stay in use", "error", err)
 		return nil, err
 	}
 	d.keys = keys
+	current.loop.Post(current.node.Founder.DeleteUsedToken)
 	d.logger.Info("reloaded the keys", "fingerprints", keys.ListFingerprints())
 	return keys, nil
 }
