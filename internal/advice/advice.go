@@ -56,7 +56,6 @@ var nextSteps = map[Cause]string{
 	CauseLastHost:             "To end the cluster, stop the daemon and run `ringlet reset`.",
 	CauseImportIncomplete: "Run `ringlet import PATH` there, or `ringlet import --empty` on a host without containers. " +
 		"`ringlet import --finish --force` skips this check, and lets their containers' addresses be handed out again.",
-	CauseVersionTooLow: "Once every host is upgraded, run `ringlet cluster-version raise`.",
 	CauseUpgradeUnconfirmed: "`ringlet cluster-version raise --force` skips this check. " +
 		"A host with an older daemon then loses its links, and serves only from its own space until it is upgraded.",
 

@@ -27,7 +27,6 @@ const (
 	CauseUnknownHost          Cause = "unknown_host"
 	CauseLastHost             Cause = "last_host"
 	CauseImportIncomplete     Cause = "import_incomplete"
-	CauseVersionTooLow        Cause = "version_too_low"
 	CauseUpgradeUnconfirmed   Cause = "upgrade_unconfirmed"
 )
 

@@ -106,6 +106,3 @@ func (e *RemoteHolderError) Unwrap() error { return ErrAddressInUse }
 func (e *RemoteHolderError) IsHostInterface() bool {
 	return container.GetDefaultKind(e.ID) == container.KindHostInterface
 }
-
-// IsUnallocated reports whether the owner has the address on an interface, but has not allocated it.
-func (e *RemoteHolderError) IsUnallocated() bool { return e.ID == unallocatedHolder }

@@ -47,11 +47,6 @@ func ExtractReleasedSource(t testing.TB, parentDirectory string) string {
 	return extractSource(t, parentDirectory, LatestRelease)
 }
 
-// ExtractThirdReleaseSource is ExtractReleasedSource for ThirdRelease.
-func ExtractThirdReleaseSource(t testing.TB, parentDirectory string) string {
-	return extractSource(t, parentDirectory, ThirdRelease)
-}
-
 func extractSource(t testing.TB, parentDirectory, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		ReportMissing(t, "needs git, and commit %s in the history: %v", commit, err)
