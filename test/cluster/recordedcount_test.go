@@ -14,6 +14,7 @@ func TestHostsThatJoinedLaterProveAnImageStale(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 4)
 	founders, restored := f.listRunningHosts(), f.FindHost("a4")
+	time.Sleep(2 * time.Second) // An image that lacked an answer to the first rounds would be stale by that.
 	image := f.captureImage(restored)
 	f.startContainers(restored, 3)
 	time.Sleep(time.Second) // A count leaves within 250 ms.
