@@ -256,7 +256,8 @@ func (c *cluster) checkStaticAddressPolicy() {
 	c.runKubectl("--namespace", "second", "delete", "pod", "other")
 }
 
-// Without the runtime's list of pods, collection would take an hour.
+// Without the runtime's list of pods, collection would take an hour. The step takes up to a minute,
+// because the runtime lists a stopped sandbox until the kubelet's periodic garbage collection removes it.
 func (c *cluster) checkCollection() {
 	node := c.nodes["b-3"]
 	id := getOnlyAllocationID(node)
