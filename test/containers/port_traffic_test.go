@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/platform/veth"
 )
 
 const uplinkIPv6Address, routerIPv6Address = "2001:db8::2", "2001:db8::1"
@@ -203,6 +204,39 @@ func TestLaterContainerHasASharedHostPortUntilItsDelete(t *testing.T) {
 		}
 		host.deleteContainer(laterCall)
 		require.True(t, canConnect(router, uplinkAddress, "8080"))
+	})
+}
+
+func TestPublishedPortsReturnInOrderAfterTheLossOfTheRuntimeDirectory(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		router := createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		// This order is neither that of the interfaces' names nor its reverse.
+		names := []string{"first", "second", "third", "fourth", "fifth"}
+		for _, name := range names {
+			container, call := newVethContainer(t, name)
+			call.fields = portMappings
+			host.attachContainer(call)
+			if name == "fifth" {
+				serveSourceAddress(t, container)
+			}
+		}
+		expected, recordDirectory := listOwnMappings(t), host.runtimeDirectory+"/port-mappings/"
+		for _, path := range []string{recordDirectory + veth.FormatHostName("cni/pods/third/eth0"), host.runtimeDirectory} {
+			require.NoError(t, host.Signal(unix.SIGSTOP))
+			require.NoError(t, os.RemoveAll(path))
+			require.NoError(t, host.Signal(unix.SIGCONT))
+			waitUntil(t, "the records have returned", func() bool {
+				records, _ := os.ReadDir(recordDirectory)
+				return len(records) == len(names)
+			})
+			// The daemon compares the new records with the rules once more.
+			time.Sleep(time.Second)
+			runCommand(t, "nft", "flush ruleset")
+			waitUntil(t, "the rules have returned", func() bool { return len(listOwnMappings(t)) == len(expected) })
+			require.Equal(t, expected, listOwnMappings(t), path)
+			require.Equal(t, routerAddress, getSourceAddress(router, uplinkAddress+":8080"))
+		}
 	})
 }
 

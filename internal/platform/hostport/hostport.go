@@ -117,7 +117,13 @@ func (o Owner) CheckMappings(mappings []Mapping) error {
 
 // Repair removes the mappings of each owner whose interface is gone or down. It restores the recorded
 // rules that a reload of the firewall has deleted, if isHolder confirms each address of the record.
+// On the same condition, it recovers a missing record from its rules.
 func Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
+	isForeign := func(saved record) bool {
+		return slices.ContainsFunc(saved.mappings, func(mapping Mapping) bool {
+			return !isHolder(saved.owner.HostInterface, mapping.Container.Addr())
+		})
+	}
 	var changed []Mapping
 	err := runTransaction(func(change *transaction) error {
 		// The rules are read before the records, because SetMappings removes them in the opposite order.
@@ -125,14 +131,21 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 		if err != nil {
 			return err
 		}
+		records := listRecords(runtimeDirectory)
+		unrecorded := slices.DeleteFunc(buildMissingRecords(runtimeDirectory, listed, records), isForeign)
+		if len(unrecorded) > 0 {
+			if err := change.recoverRecords(unrecorded); err != nil {
+				return err
+			}
+			records = listRecords(runtimeDirectory)
+		}
 		var expected []rule
 		isRecorded := map[string]bool{}
-		for _, saved := range listRecords(runtimeDirectory) {
+		for _, saved := range records {
 			owner, mappings := saved.owner, saved.mappings
-			isForeign := func(mapping Mapping) bool { return !isHolder(owner.HostInterface, mapping.Container.Addr()) }
 			if IsInterfaceGone(owner.HostInterface) {
 				err = errors.Join(err, owner.removeRecord())
-			} else if !slices.ContainsFunc(mappings, isForeign) {
+			} else if !isForeign(saved) {
 				expected = append(expected, buildRules(owner.HostInterface, mappings)...)
 				isRecorded[owner.HostInterface] = len(mappings) > 0
 			}

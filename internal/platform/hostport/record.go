@@ -20,7 +20,7 @@ const recordDirectoryName = "port-mappings"
 // record is the saved argument of a SetMappings.
 type record struct {
 	owner Owner
-	// uptime is the time of the call, in nanoseconds since the boot.
+	// uptime is the time of the call, in nanoseconds since the boot. In a recovered record it only keeps the order.
 	uptime   int64
 	mappings []Mapping
 }
@@ -50,20 +50,25 @@ func (o Owner) getRecordPath() string {
 // HasRecord reports whether the latest SetMappings had mappings, unless the runtime directory was full or has been deleted.
 func (o Owner) HasRecord() bool { return unix.Access(o.getRecordPath(), unix.F_OK) == nil }
 
+// writeRecord also replaces or removes a record that Repair has recovered from the previous rules.
 func (o Owner) writeRecord(mappings []Mapping) error {
 	if len(mappings) == 0 {
-		return nil
+		return o.removeRecord()
 	}
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
-	content := append(strconv.AppendInt(nil, uptime.Nano(), 10), '\n')
-	for _, mapping := range mappings {
+	return record{o, uptime.Nano(), mappings}.writeFile()
+}
+
+func (r record) writeFile() error {
+	content := append(strconv.AppendInt(nil, r.uptime, 10), '\n')
+	for _, mapping := range r.mappings {
 		content = append(append(content, mapping.String()...), '\n')
 	}
-	if err := os.MkdirAll(filepath.Dir(o.getRecordPath()), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Dir(r.owner.getRecordPath()), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(o.getRecordPath(), content, 0o600)
+	return os.WriteFile(r.owner.getRecordPath(), content, 0o600)
 }
 
 func (o Owner) readRecord() record {

@@ -21,5 +21,5 @@ var portMutations = []Mutation{
 	removeTestedRule("repeated-add-forgets-backend", Test{"test/containers", "TestRepeatedAddReplacesThePublishedPorts"},
 		Edit{"platform/hostport/hostport.go", "o.HasRecord() || len(mappings) == 0", "len(mappings) == 0"}),
 	removeTestedRule("repair-maps-released-address", Test{"test/containers", "TestPublishedPortReturnsAfterAFirewallReload"},
-		Edit{"platform/hostport/hostport.go", "!slices.ContainsFunc(mappings, isForeign) {", "!slices.ContainsFunc(mappings, isForeign) || true {"}),
+		Edit{"platform/hostport/hostport.go", "!isForeign(saved) {", "!isForeign(saved) || true {"}),
 }
