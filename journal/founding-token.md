@@ -14,7 +14,7 @@
 | Delete the token before the proposal | A failed `init` could not be repeated. |
 | Drop the refusal for members with another key, as first planned | Wrong: a reinstallation that repeats `keygen` has a new token. The refusal stays, but needs a member's block in the TLS server name, which ends N5. |
 
-The token holds its key's fingerprint. Otherwise an image that ran `keygen`, and later got the fleet's key, would keep a valid token. `key add` deletes the token of a rotated key for the same reason.
+The token holds its key's fingerprint. Otherwise an image that ran `keygen`, and later got the fleet's key, would keep a valid token. `key add` deletes the token of a rotated key for the same reason, and so does [a reload of the keys](bug-n438-rotation-leaves-founding-token.md).
 
 **What remains.** A token that provisioning restores or that the daemon may not delete, `--without-token` in a script, and a second key for the same block. A host that answered the poll and never received the genesis keeps its token until it joins. The Helm chart has its own guard, and founds without a token.
 

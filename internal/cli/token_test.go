@@ -1,11 +1,14 @@
 package cli_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/clusterkey"
 )
@@ -32,4 +35,24 @@ func TestKeyAddDeletesTheTokenOfTheAddedKey(t *testing.T) {
 	runCommand(t, 0, "keygen", path)
 	runOnHost(t, host, 0, "key", "add", path, "--key-file", host.Config.KeyFile)
 	require.NoFileExists(t, path+".token")
+}
+
+// A configuration tool copies the file of keygen, whose comment names the token.
+func TestReloadDeletesTheTokenOfAProvisionedKey(t *testing.T) {
+	t.Parallel()
+	for name, hasCluster := range map[string]bool{"member": true, "waiting host": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start(), filepath.Join(t.TempDir(), "new.key")
+			if hasCluster {
+				host.InitCluster()
+			}
+			runCommand(t, 0, "keygen", path)
+			require.NoError(t, os.Rename(path, host.Config.KeyFile))
+			_, err := client.Post[api.KeyList](t.Context(), host.Client, api.KeysReloadPath, nil)
+			require.NoError(t, err)
+			host.GetOverview() // The event loop serves this after the deletion.
+			require.Equal(t, !hasCluster, len(clusterkey.FindTokens(host.Config.KeyFile)) > 0, "whether the token remains")
+		})
+	}
 }
