@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,6 +137,8 @@ func TestChainedPortMappingEndsAlthoughItsNamespacePathIsReused(t *testing.T) {
 }
 
 func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) {
+	// The old rule takes the port's traffic until the next scan, which begins within about 1 s.
+	const maxRemovalDelay = 5 * time.Second
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock, "--scan", "off")
 		for _, hostPort := range []string{"8081", "8082", "8083"} {
@@ -146,7 +149,9 @@ func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) 
 			namespace.Unmount()
 			host.runRinglet("release", id)
 			publishThroughChain(t, host, vethPlugin, hostPort)
+			startTime := time.Now()
 			waitUntil(t, "the mapping to the earlier address has ended", func() bool { return !strings.Contains(listNATRules(t), earlierAddress+":80") })
+			assert.Less(t, time.Since(startTime), maxRemovalDelay)
 			require.Contains(t, listNATRules(t), host.listAllocations()[id]+":80")
 		}
 	})

@@ -215,6 +215,30 @@ func TestAddressStaysOnItsHostAfterARestart(t *testing.T) {
 	}
 }
 
+// The running container keeps its mapping, and the notice does not count its address.
+func TestFailedListingProgramHoldsOnlyTheAddressOfAGoneContainerAcrossARestart(t *testing.T) {
+	runIsolated(t, []string{"iptables-legacy"}, func() {
+		const legacySavePath = "/usr/local/sbin/iptables-legacy-save"
+		selectLegacyIPTables(t)
+		local, peer := startHostPair(t)
+		publishThroughChain(t, local, "ptp", "9090")
+		gone, _ := publishThroughChain(t, local, "ptp", "8080")
+		next := pluginCall{command: "ADD", containerID: "next", arguments: "IP=" + local.listAllocations()["cni/pods/8080/eth0"]}
+		require.NoError(t, os.Symlink("/bin/false", legacySavePath))
+		gone.Run("ip", "link", "delete", "eth0")
+		require.Zero(t, local.callPlugin(emptyCollection))
+		local.restartDaemon()
+		local.waitForNotice("1" + staleMappingsNotice)
+		require.Contains(t, local.callPlugin(next).Msg, "published ports")
+		require.Contains(t, peer.callPlugin(next).Msg, "published ports")
+
+		require.NoError(t, os.Remove(legacySavePath))
+		waitUntil(t, "the address moves", func() bool { return peer.callPlugin(next).Code == 0 })
+		require.NotContains(t, listNATRules(t), "--dport 8080")
+		require.Contains(t, listNATRules(t), "--dport 9090 -j DNAT")
+	})
+}
+
 // In a pod, the daemon does not see the host's iptables.
 func TestDaemonInAContainerRemovesStaleMappings(t *testing.T) {
 	runIsolated(t, []string{"iptables-legacy"}, func() {

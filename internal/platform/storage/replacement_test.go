@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -83,15 +84,25 @@ func TestReplacedStateFileIsNeverAcceptedAgain(t *testing.T) {
 			return "rm -r data; mv backup data"
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			host := startHost(t)
-			restoreScript := replace(host)
-			host.saveEntries(1)
-			host.rebootMachine()
-			// The mark in the file must suffice, without the location record.
-			host.runScript(restoreScript + "; rm -r etc")
-			require.Equal(t, provenance.CauseStale, host.openStore(StateArchived).Cause)
-		})
+		// Without the location record, the mark in the file must suffice.
+		for _, hasRecord := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, record=%t", name, hasRecord), func(t *testing.T) {
+				host := startHost(t)
+				restoreScript := replace(host)
+				host.saveEntries(1)
+				host.rebootMachine()
+				host.runScript(restoreScript)
+				if !hasRecord {
+					host.runScript("rm -r etc")
+				}
+				if hasRecord && name == "renamed directory" {
+					_, _, err := Open(host.options)
+					require.ErrorContains(t, err, "holds an earlier copy of the state")
+					return
+				}
+				require.Equal(t, provenance.CauseStale, host.openStore(StateArchived).Cause)
+			})
+		}
 	}
 }
 

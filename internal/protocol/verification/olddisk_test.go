@@ -2,6 +2,7 @@ package verification_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -82,7 +83,7 @@ func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T
 
 // supersedeGrant restores a donor without its grant, and moves the address until its record
 // supersedes the recipient's. It returns the recipient, and the offset of its allocation "unrelated".
-func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, block.Offset) {
+func supersedeGrant(t *testing.T, rebootsWhileCutOff bool, healDelay time.Duration) (*simulator.Host, block.Offset) {
 	cluster, hosts := startCluster(t, 5)
 	donor, recipient := hosts[3], hosts[4]
 	recipient.Config.Boot++
@@ -109,7 +110,7 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, blo
 		recipient.MayDiscardIntactDisk = true
 		recipient.Config.Boot++
 		recipient.Reboot()
-		cluster.RunFor(2 * verification.PeerTimeout)
+		cluster.RunFor(healDelay)
 	}
 	cluster.Heal()
 	cluster.RunFor(time.Minute)
@@ -117,18 +118,22 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool) (*simulator.Host, blo
 }
 
 func TestConfirmedHostKeepsItsStateWhenAnOldDiskTakesItsAddress(t *testing.T) {
-	recipient, expected := supersedeGrant(t, false)
+	recipient, expected := supersedeGrant(t, false, 0)
 	require.Nil(t, recipient.Successor)
 	require.Equal(t, expected, recipient.Allocate("unrelated").Wait().Result)
 }
 
 // The recipient sees what an image sees that has forgotten a grant, so it takes a new identity.
 func TestUnconfirmedHostKeepsItsAllocationsWhenAnOldDiskTakesItsAddress(t *testing.T) {
-	recipient, expected := supersedeGrant(t, true)
-	require.NotNil(t, recipient.Successor)
-	offset, isKept := listOffsetsByID(recipient.Successor)["unrelated"]
-	require.True(t, isKept)
-	require.Equal(t, expected, offset)
+	for _, healDelay := range []time.Duration{0, 2 * verification.PeerTimeout} {
+		t.Run(fmt.Sprint("heal after ", healDelay), func(t *testing.T) {
+			recipient, expected := supersedeGrant(t, true, healDelay)
+			require.NotNil(t, recipient.Successor)
+			offset, isKept := listOffsetsByID(recipient.Successor)["unrelated"]
+			require.True(t, isKept)
+			require.Equal(t, expected, offset)
+		})
+	}
 }
 
 // restoreFirstSite restores site a from images that predate site b, and returns an error if one of them is confirmed.

@@ -46,8 +46,14 @@ func TestImageThatLacksATransferIsStaleBeforeGossipHasSpreadIt(t *testing.T) {
 
 // The simulator reports a violation if a host sets an intact disk aside.
 func TestPowerLossDuringATransferNeverLooksLikeARestore(t *testing.T) {
+	t.Run("slow boot", func(t *testing.T) { checkPowerLossDuringATransfer(t, false) })
+	t.Run("fast boot", func(t *testing.T) { checkPowerLossDuringATransfer(t, true) })
+}
+
+func checkPowerLossDuringATransfer(t *testing.T, hasFastBoot bool) {
 	runForSeeds(t, []int{4}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
-		donor := hosts[3]
+		cluster.Options.HasFastBoot = hasFastBoot
+		donor, timeout := hosts[3], getMinConfirmationDelay(cluster)+verification.WitnessTimeout/2
 		for _, injectFault := range []func(){func() {}, donor.HangDisk} {
 			grantCount := donor.Counters["ownership.grants_written"]
 			injectFault()
@@ -57,7 +63,7 @@ func TestPowerLossDuringATransferNeverLooksLikeARestore(t *testing.T) {
 			donor.CrashKeeping(0)
 			donor.RepairDisk()
 			donor.Reboot()
-			require.True(t, cluster.RunUntil(verification.WitnessTimeout/2, func() bool { return donor.Node.CheckConfirmed() == nil }))
+			require.True(t, cluster.RunUntil(timeout, func() bool { return donor.Node.CheckConfirmed() == nil }))
 			cluster.RequireConvergence(30 * time.Second)
 			cluster.RunFor(time.Minute)
 		}

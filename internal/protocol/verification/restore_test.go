@@ -153,7 +153,7 @@ func TestImageFromBeforeClusterVersion4IsStale(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	image := simulator.DowngradeImage(copyBeforeAllocations(t, cluster, restored), replica.Version3)
 	cluster.MigrateFrom(replica.Version3)
-	cluster.RunFor(10 * time.Second)
+	cluster.RunFor(time.Second)
 	restored.RestoreDisk(image)
 	requireStaleBeforeServing(t, cluster, restored)
 

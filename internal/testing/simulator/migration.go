@@ -38,7 +38,7 @@ var firstVersionByEntry = map[env.EntryKind]replica.Version{
 }
 
 // DowngradeImage removes from an image of cluster version 4 what a daemon at version would not have written.
-// It leaves the epochs and the records of pending exports unchanged. test/compatibility has the logs of real releases.
+// It leaves the epochs unchanged. test/compatibility has the logs of real releases.
 func DowngradeImage(image disk.Image, version replica.Version) disk.Image {
 	return image.ConvertEntries(func(kind env.EntryKind, payload []byte) []byte {
 		switch {
@@ -56,7 +56,7 @@ func DowngradeImage(image disk.Image, version replica.Version) disk.Image {
 		case kind == entryPlan:
 			return convertPayload(payload, downgradePlan)
 		case kind == entryExport || kind == entryStoredWrite:
-			return convertPayload(payload, removeChangeCount)
+			return convertPayload(payload, func(stored *storedWrite) { downgradeWrite(stored, version) })
 		case kind == entryRecords && version < replica.Version3:
 			return removeSequences(payload)
 		}
@@ -88,9 +88,12 @@ type storedWrite struct {
 	Write  map[int]cbor.RawMessage `cbor:"2,keyasint"`
 }
 
-func removeChangeCount(stored *storedWrite) {
-	const changeCountKey = 4
+func downgradeWrite(stored *storedWrite, version replica.Version) {
+	const exportsKey, changeCountKey = 3, 4
 	delete(stored.Write, changeCountKey)
+	if exports, hasExports := stored.Write[exportsKey]; hasExports && version < replica.Version3 {
+		stored.Write[exportsKey] = convertPayload(exports, func(records *ring.Records) { clearSequences(*records) })
+	}
 }
 
 func removeSequences(payload []byte) []byte {

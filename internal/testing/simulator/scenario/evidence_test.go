@@ -90,7 +90,7 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 }
 
 // A restored image has a pending export, which the peers hold joined to a later export that the image lacks.
-// Their sequences keep the two apart.
+// From cluster version 3, their sequences keep the two apart, so both exports precede a migration from version 2.
 func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
 	runScript(t, simulator.Options{FoundingVersion: replica.Version4}, func(s *script) {
 		d := &transferDriver{script: s}
@@ -102,9 +102,11 @@ func TestPendingExportDoesNotExplainAnAdjacentExport(t *testing.T) {
 		d.True(d.transferSpanTo(donor, recipient, selectSpan(donor, 0)))
 		d.waitUntil("the export is durable", func() bool { return donor.Disk.CountUnsynced() == 0 })
 		d.NotEmpty(donor.Node.Membership.PendingExports())
-		image := donor.Disk.CopyImage()
+		image := simulator.DowngradeImage(donor.Disk.CopyImage(), replica.Version2)
 		d.shouldDrop = nil
 		d.True(d.transferSpanTo(donor, recipient, selectSpan(donor, 0)))
+		d.RunFor(settleTime)
+		d.MigrateFrom(replica.Version2)
 		d.RunFor(settleTime)
 		donor.RestoreDisk(image)
 		d.RunFor(settleTime)

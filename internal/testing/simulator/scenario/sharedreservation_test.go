@@ -389,6 +389,10 @@ func TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover(t *testi
 		simulator.DestroyHosts(lost...)
 		s.RunFor(5 * time.Minute)
 		knownbug.ExpectFailure(t, "N411", surviving[0].Recover().Wait().Err, "an address that an interface has")
+		// The workaround takes effect although the lost owner cannot confirm it.
+		shared := block.Reservation{Prefix: unreserve.Unreserved, IsStatic: true, IsShared: true}
+		s.ErrorContains(surviving[0].ChangePlan(block.Change{Reserved: &shared}).Wait().Err, "have not confirmed it")
+		s.NoError(surviving[0].Recover().Wait().Err)
 		s.Error(surviving[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
 	})
 }
