@@ -31,6 +31,7 @@ With real daemons, 24 hosts of three sites were upgraded from 4c224661 one by on
 ## What went wrong
 
 - **The holds of the first release were not gated.** A first version released them with the raise, before the gate had started, so they would have been free without a scan. No test had covered those holds. The new one failed, and the release now follows the start of the gate.
+- **The simulator built a log that no release could write.** `DowngradeImage` removed the sequences from the ring's records, but not from the exports that voters store. The epoch that suspended the author then merged both forms, which the campaign reported as an agreement violation. A real daemon numbers a record once, before it stores or sends it, so all copies are equal and the migration was not at fault (`TestStoredExportsOfVersion2EqualTheMigratedRing`).
 - **Several unit tests had run at version 1 by accident,** because their fixtures never raised it. The tests of `ownership` had never seen a numbered record, those of the verifier no witness's answer, and the causality test reached comparisons by hash only below version 3. They now run the shipped paths.
 - **A claim could wait 600 ms for nothing.** Hosts now exchange change counts before `init` too, which moved the random draws of every simulation. One seed then showed an old race: a claim overtook the epoch that named its owner, the owner answered with an older record, and the claimant waited for its retry. Such an answer now causes one early retry, after 100 to 200 ms.
 - **Two tests depend on the draws.** `TestIdleRingShrinksAndComesToRest` expected K29 within 10 seeds, and now searches further ones. `TestOverloadEndsWithTheSearchesThatCauseIt` runs 128 seeds although K28 fails about one in 300, so a third of all changes of the draws make it fail. This one did.

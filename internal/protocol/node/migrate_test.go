@@ -71,3 +71,19 @@ func TestMigrationReleasesTheHoldsOfTheFirstRelease(t *testing.T) {
 	_, isGated := host.Node.Allocator.Quarantine.LookupGated(hold.Offset)
 	require.True(t, isGated)
 }
+
+// The voters still store the exports, and the epoch that suspends their author merges them with the ring.
+func TestStoredExportsOfVersion2EqualTheMigratedRing(t *testing.T) {
+	options := simulator.Options{CIDR: "10.32.0.0/26", FoundingVersion: replica.Version4}
+	cluster, sites := simulator.NewBootstrapped(t, options, 3, 4)
+	author := sites[1][0]
+	for author.Counters["ownership.exports_written"] == 0 {
+		require.Equal(t, 1, sites[0][0].AllocateMany(1))
+	}
+	cluster.MigrateFrom(replica.Version2)
+	author.Crash()
+	cluster.RunFor(time.Minute)
+	author.Start()
+	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
+	cluster.RequireFullAllocation(sites[0][1])
+}
