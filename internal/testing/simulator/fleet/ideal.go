@@ -45,7 +45,7 @@ func newIdealFleet(options ChurnOptions) churnModel {
 	epoch.DivideBlock(addresses, firstEpochs)
 	for index, site := range f.sites {
 		for _, host := range site.hosts {
-			host.startProcess(firstEpochs, nil)
+			host.startProcess(nil, firstEpochs, nil)
 		}
 		site.scheduleChurn(churnInterval*100/time.Duration(sites[index].hostPercent), options.Duration)
 	}

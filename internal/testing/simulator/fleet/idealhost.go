@@ -77,8 +77,10 @@ func (h *idealHost) describeAsFounder() *epoch.Member {
 	return &epoch.Member{ID: hostid.ID{Domain: h.site.domain, Epoch: epoch.FounderEpoch, Node: h.peer.Node}, Name: h.peer.Name, Endpoint: h.peer.Endpoint}
 }
 
-func (h *idealHost) startProcess(epochs []*epoch.Epoch, records ring.Records) {
+// startProcess stores what a host's first link would bring. plan is nil for a founder.
+func (h *idealHost) startProcess(plan *block.Plan, epochs []*epoch.Epoch, records ring.Records) {
 	requireNoError(h.replica.StoreGenesis(h.site.genesis, gossipLink))
+	requireNoError(h.replica.StorePlan(plan, gossipLink))
 	for _, newest := range epochs {
 		requireNoError(h.replica.StoreEpoch(newest, gossipLink))
 	}

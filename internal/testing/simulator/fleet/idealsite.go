@@ -119,7 +119,8 @@ func (s *idealSite) exportSpace() {
 func (s *idealSite) joinHost() {
 	source, joiner := s.hosts[0], s.addHost()
 	joiner.appliedCount = source.appliedCount
-	joiner.startProcess(source.replica.Epochs(), slices.Collect(source.replica.Ring().Ranges(block.NewSpan(0, s.genesis.Block.Size()))))
+	records := slices.Collect(source.replica.Ring().Ranges(block.NewSpan(0, s.genesis.Block.Size())))
+	joiner.startProcess(source.replica.Plan(), source.replica.Epochs(), records)
 	s.AfterFunc(10*time.Second, func() {
 		donor := s.drawHost()
 		for range 7 {
