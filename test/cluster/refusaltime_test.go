@@ -46,7 +46,8 @@ func TestRefusalAfterAShortPauseOfAnIdleDaemonArrivesWithinTwoSeconds(t *testing
 		require.NoError(t, host.Resume())
 		reply := <-replies
 		durations = append(durations, time.Since(startTime))
-		require.Equal(t, localapi.Outcome("no_space"), reply.Outcome, reply.Message)
+		require.Equal(t, localapi.NotReady, reply.Outcome, reply.Message)
+		require.Contains(t, reply.Message, "does not own the address")
 	}
 	require.Less(t, slices.Min(durations), 2*time.Second)
 	f.startServing(owner)

@@ -68,17 +68,17 @@ func (c *Cluster) lockWorkDirectory() error {
 
 // createKey writes the run's key file with a founding token. A configured key is copied, so that it serves many runs.
 func (c *Cluster) createKey() (err error) {
-	keys := clusterkey.Keyring{clusterkey.GenerateKey()}
+	keys, runKeyPath := clusterkey.Keyring{clusterkey.GenerateKey()}, filepath.Join(c.config.WorkDirectory, "run.key")
 	if c.config.KeyFile != "" {
 		if keys, err = clusterkey.ReadFile(c.config.KeyFile); err != nil {
 			return err
 		}
-	}
-	c.config.KeyFile = filepath.Join(c.config.WorkDirectory, "run.key")
-	if _, err := os.Stat(c.config.KeyFile); err == nil {
+		_ = os.Remove(runKeyPath) // A resumed run has the copy already.
+	} else if _, err := os.Stat(runKeyPath); err == nil {
 		return fmt.Errorf("work directory %s holds an earlier run: remove it or choose another", c.config.WorkDirectory)
 	}
-	return keys.CreateFileWithToken(c.config.KeyFile)
+	c.config.KeyFile = runKeyPath
+	return keys.CreateFileWithToken(runKeyPath)
 }
 
 func (c *Cluster) createNetwork() (err error) {
