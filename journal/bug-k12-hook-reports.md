@@ -6,9 +6,9 @@
 
 **Cause.** (2) It does not read the hook record. (3) Its hello has no flag for that phase.
 
-**Fix.** (2) The epoch that makes a report void also lists the machine ID as shared, which cc51cfe obeys. Cluster version 1 cannot record that, so there the case remains until the last daemon is upgraded. (3) A daemon below cluster version 3 is never a confirmed witness. (1) is open.
+**Fix.** (2) The epoch that made a report void also listed the machine ID as shared, which cc51cfe obeys. That is deleted: cc51cfe is no peer any more, and 4c224661 reads the hook record. (3) A daemon below cluster version 3 is never a confirmed witness. (1) is open.
 
-**Test.** `TestReportThatIsVoidIsHiddenFromOlderDaemons` and `TestOlderDaemonIsNoConfirmedWitness`. `TestMistakenReportJustBeforeAnOutageIsNoEvidence` is an expected failure.
+**Test.** `TestReportThatIsVoidMarksNoMachineIDAsShared` and `TestOlderDaemonIsNoConfirmedWitness`. `TestMistakenReportJustBeforeAnOutageIsNoEvidence` is an expected failure.
 
 **Cost.** A rebooted host that reaches only daemons of cc51cfe waits as it does among rebooted peers.
 

@@ -48,7 +48,8 @@ type Epoch struct {
 	Plan *block.Plan `cbor:"20,keyasint,omitempty"`
 	// Absence and SharedMachineIDs are set only from cluster version 2.
 	Absence Absence `cbor:"12,keyasint,omitzero"`
-	// SharedMachineIDs lists the members' machine IDs that another host has or has had, or whose reports are void.
+	// SharedMachineIDs lists the members' machine IDs that another host has or has had.
+	// Earlier releases also listed those of the members whose reports are void.
 	SharedMachineIDs []string `cbor:"13,keyasint,omitempty"`
 	// Closure is set only from cluster version 3.
 	Closure ClosureProgress `cbor:"21,keyasint,omitzero"`

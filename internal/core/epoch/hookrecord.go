@@ -84,10 +84,6 @@ func (e *Epoch) recordHookAnswers(polled *Epoch, poll *PollResult) {
 		hasChanged = hasChanged || status != previous.GetStatus(member.ID)
 		if status == HookVoid {
 			next.Void = append(next.Void, member.ID)
-			// A daemon of cluster version 2 reads only SharedMachineIDs.
-			if index, found := slices.BinarySearch(e.SharedMachineIDs, member.MachineID); !found && member.MachineID != "" && poll.SharedMachineIDs != nil {
-				e.SharedMachineIDs = slices.Insert(e.SharedMachineIDs, index, member.MachineID)
-			}
 		} else if status != next.GetStatus(member.ID) {
 			next.Exceptions = append(next.Exceptions, member.ID)
 		}

@@ -84,7 +84,7 @@ type PollResult struct {
 	Plan, ProposedPlan *block.Plan
 	// OwnEvidence lists, sorted, the identities of Evidence that their own hosts have ended.
 	OwnEvidence []hostid.ID
-	// SharedMachineIDs is FindSharedMachineIDs of Epochs, or nil if the cluster version cannot record them.
+	// SharedMachineIDs is FindSharedMachineIDs of Epochs.
 	SharedMachineIDs map[string]bool
 }
 

@@ -40,13 +40,12 @@ func TestReportAboutAnInstallationOfAClosedDomainIsNoEvidence(t *testing.T) {
 	require.False(t, sites[0][0].Node.Replica.Epoch(id.Domain).IsFencedOrRetired(id))
 }
 
-// A daemon of cluster version 2 reads no hook record, but does not ask its hook about a shared machine ID.
-func TestReportThatIsVoidIsHiddenFromOlderDaemons(t *testing.T) {
+func TestReportThatIsVoidMarksNoMachineIDAsShared(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, 5)
 	machineID := sites[0][4].Config.MachineID
 	cluster.ReportedMachineIDs[machineID] = true
 	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(getEpoch(sites[0][0]).DecodeHookRecord().Void) > 0 }))
-	require.Equal(t, []string{machineID}, getEpoch(sites[0][0]).SharedMachineIDs)
+	require.Empty(t, getEpoch(sites[0][0]).SharedMachineIDs)
 }
 
 func TestMistakenReportJustBeforeAnOutageIsNoEvidence(t *testing.T) {
