@@ -26,7 +26,7 @@ Sending fewer queries was not tried. Spacing each site's queries by 750 ms would
 
 The last row gained little, and was dropped. So was the rule on second pulls, which gained a tenth and could delay a rebooted host's confirmation. The simulated time to convergence did not improve. [K17](bug-k17-refusals-under-overload.md) has the run on real daemons. A wrong guess was new work that grows with the ring: six idle daemons with 115,000 ranges used 6% more processor time than those of a80d4a5.
 
-**Still open.** After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6. And about one seed in 300 still refuses a start 5 s after the searches: the searching hosts' event loops are seconds late, or handshakes delay the grant. These attempts failed, against 4 of 600 seeds without them:
+**Refusals after the searches.** About one seed in 300 still refused a start 5 s after the searches: the searching hosts' event loops are seconds late, or handshakes delay the grant. These attempts failed, against 4 of 600 seeds without them:
 
 | Attempt | Failing seeds of 1,000 |
 |---|---|
@@ -36,6 +36,48 @@ The last row gained little, and was dropped. So was the rule on second pulls, wh
 | The later dials, and a late host probes its neighbors every 750 ms. | 3 |
 
 On one traced seed the fleet was idle again before that start. The start itself sent six orders in 250 ms and caused two dials, and at that share of a core a handshake takes 500 ms. Two more attempts followed, against 4 of 3,000 seeds without them. A late host that has just heard from a peer dialed no members: 83 failed. It also waited 250 ms for an order after two timeouts: 74 failed. So the dials serve far more starts than they delay.
+
+**The start delayed its own grant.** In both failing seeds that were traced next, the matchmaker had accepted the first order, and the donor wrote the grant within 300 ms. But the order had timed out after 15 ms, which is the cost of one frame at that share of a core. The host ordered again, marked its matchmakers as silent, and after 250 ms flooded a query and dialed members. Its two handshakes took 1 s, and the grant waited behind them.
+
+The round trip of the matchmaker's first result measures how busy both hosts are. An accepted order now has a timeout of at least 8 such round trips, up to 350 ms, and no search starts within that time unless a result settles the order. On idle hosts that is under the old 15 ms, so a cut or a paused donor is handled as before. No message has changed.
+
+All figures are simulated. The latency is that of the last start; its deadline is 1,450 ms.
+
+| Variant | Seeds | Refused | Latency in ms: 90th, 99th percentile, maximum |
+|---|---|---|---|
+| Unchanged | 1,500 | 2 | 547, 1,509, 1,699 (first 200 seeds) |
+| No search or probe beside a linked matchmaker, until it answers "exhausted" | 400 | 0 | 306, 661, 1,093 |
+| Only the search waits, 16 round trips without a limit | 200 | 0 | 308, 867, 899 |
+| Only the search waits, 16 round trips | 400 | 0 | 308, 1,107, 1,171 |
+| Only the timeout grows, 16 round trips | 400 | 0 | 194, 336, 1,074 |
+| Both, and the search also waits after a settled order, up to 1.5 s | 900 | 4 | 205, 464, 16,929 (700 seeds) |
+| Both, 16 round trips (2f371215) | 3,400 | 0 | 203, 335, 838 (3,000 seeds) |
+| Timeout 4, search 16 | 400 | 0 | 210, 580, 1,158 |
+| Timeout 8, search 16 | 1,200 | 0 | 205, 338, 707 (400 seeds) |
+| **Both, 8 round trips (chosen)**, cluster version 4 | 3,000 | 1 | 203, 336, 1,879 (1,800 seeds) |
+| The same, cluster version 5 | 3,000 | 1 | 203, 336, 1,568 |
+| The same, and searches use only the links of the push tree | 3,000 | 4 | 204, 347, 2,646 |
+
+- The second row is the rule that only an explicit answer may cause a search. It failed 8 tests of cuts and paused hosts: a link stays open for seconds after a cut, so there a timeout is the only signal.
+- Waiting after settled orders halved the queries under load, but one traced host was still 5 s behind on them. That may also explain the 83 failures above: handshakes slow the searching hosts down.
+- 16 round trips looked best until `herd-donors-paused` ran on 2% of a core. Ten seeds starved 622 starts unchanged, 2,613 with 16, 583 with a timeout of 8 and a search after 16, and 766 with 8 for both. Starts starved on 3, 10, 4 and 8 of the seeds. None was refused.
+
+| `simulate-space`, seeds 1 to 3: unchanged → chosen | Core share | Starved starts | Frames per host and second |
+|---|---|---|---|
+| `herd-1s` | 1 | 0 → 0 | 14.1, 15.2, 13.9 → 15.9, 15.7, 15.7 |
+| `scarcity` | 1 | 0 → 0 | 28.8, 29.8, 27.6 → 28.9, 29.7, 28.4 |
+| `herd-donors-paused` | 1 | 0 → 0 | 17.1, 17.6, 16.4 → 18.3, 18.0, 16.4 |
+| `zones --hosts 250`, seed 1 | 1 | 0 → 0 | 29.5 → 29.6 |
+| `herd-1s` | 0.02 | 0, 0, 0 → 0, 0, 39 | 14.8, 17.6, 15.7 → 17.3, 14.1, 17.4 |
+| `scarcity` | 0.02 | 17, 1, 1 → 3, 1, 7 | 30.3, 31.4, 28.0 → 29.5, 31.2, 29.3 |
+
+No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames instead of 14.3; the cause was not found. On 1% of a core, 3 of 9 unchanged runs and 4 of 9 with 16 round trips ended because a request had no answer within 2 s.
+
+**Still open.**
+
+- About one seed in 3,000 still refuses that start. In one, the donor was 3.6 s behind on queries, so the matchmakers answered "exhausted". In the other, the donor was busy with a quorum write. In both, the host then dialed members, and the handshakes delayed its grant.
+- If the hosts have had recent starts, all of them order the released addresses at once. A start 2 s later is then refused on 18 of 100 seeds, and on 19 without the fix. We guessed that dials cause this, but there were none. On one traced seed the donor was a matchmaker, and fell 1 s behind on totals, reports, orders and probes.
+- After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6.
 
 **Variants with 1,800 daemons.** One idle machine with 32 cores ran `waves-75`, seed 8402, until just after the end of its load. The runs were interrupted, and their histories gave no count of refusals. Runs 1 and 6 are commit aba4f08.
 
@@ -48,6 +90,6 @@ On one traced seed the fleet was idle again before that start. The start itself 
 
 Run 3 alone was still saturated at its end, so those two fixes stay. Postponing halved the pulls, but did not measurably shorten the overload, and would suspend the repair of missed records for as long as it lasts. It is not in the product. The change counts cause much of the overload, but they expose restored snapshots, and so prevent duplicates.
 
-**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt` and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failures are `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` and `TestOverloadEndsWithTheSearchesOnEverySeed`.
+**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt`, `TestOverloadEndsWithTheSearchesOnEverySeed` (`-overload-seed-end` adds seeds) and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated` and `TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch` cover the accepted orders. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failures are `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` and `TestStartAmongBusyHostsThatAllOrderIsServed`.
 
-**Cost.** A search misses a donor if every path to it leads through a late host. Under overload, a paused parent delays its subtree for up to 7 s. A record that a wrong vector entry hides can stay hidden from the audit for as long as the overload lasts; `recover` still compares hashes first.
+**Cost.** A search misses a donor if every path to it leads through a late host. A busy host retries later after a paused donor, and searches later or not at all while its matchmakers keep accepting orders slowly. Under overload, a paused parent delays its subtree for up to 7 s. A record that a wrong vector entry hides can stay hidden from the audit for as long as the overload lasts; `recover` still compares hashes first.
