@@ -73,3 +73,15 @@ Moving the scan's policy to `runtime/scan` took 556 lines out of `internal/daemo
 ## For pools
 
 A pool is a set of offsets, so `Request.Allowed` already selects from one. But that path intersects each tier per request, and does no packing. Give `hold.Table` an index and counts per pool instead; only `addFree`, `removeFree`, `indexOffsets` and `DisownSpan` write them. A pending or draining range, and a manual pool, are new rows like `Reserved` and `Static`. `WatchFreeCount` still has one watch per allocator.
+
+## On an idle machine
+
+Commits 4c224661 and 0302b466 alternated four times on 32 otherwise idle virtual cores, with `benchmark-local --suites socket --held 600 --runs 3 --duration 2s`. The host's other tenants still moved the floor by 40%, so each cell is the median latency in µs beside that of the minimal fdatasync server, from the last of the three inner runs.
+
+| | 4c224661 | 0302b466 |
+|---|---|---|
+| 1 client | 392/214, 488/275, 474/253, 476/301 | 512/304, 430/249, 455/271, 424/243 |
+| Its ratio | 1.83, 1.77, 1.87, 1.58 | 1.68, 1.73, 1.68, 1.74 |
+| 64 clients, ratio | 1.33, 1.06, 1.07, 1.23 | 0.88, 1.21, 1.06, 1.28 |
+
+The request path is no slower, as far as that noise can show.
