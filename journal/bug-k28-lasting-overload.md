@@ -39,7 +39,7 @@ On one traced seed the fleet was idle again before that start. The start itself 
 
 **The start delayed its own grant.** In both failing seeds that were traced next, the matchmaker had accepted the first order, and the donor wrote the grant within 300 ms. But the order had timed out after 15 ms, which is the cost of one frame at that share of a core. The host ordered again, marked its matchmakers as silent, and after 250 ms flooded a query and dialed members. Its two handshakes took 1 s, and the grant waited behind them.
 
-The round trip of the matchmaker's first result measures how busy both hosts are. An accepted order now has a timeout of at least 8 such round trips, up to 350 ms, and no search starts within that time unless a result settles the order. On idle hosts that is under the old 15 ms, so a cut or a paused donor is handled as before. No message has changed.
+The round trip of the matchmaker's first result measures how busy both hosts are. An accepted order now has a timeout of at least 8 such round trips, and no search starts within 16 unless a result settles the order. Both end at 350 ms. On idle hosts they are under the old 15 ms, so a cut or a paused donor is handled as before. No message has changed.
 
 All figures are simulated. The latency is that of the last start; its deadline is 1,450 ms.
 
@@ -53,10 +53,11 @@ All figures are simulated. The latency is that of the last start; its deadline i
 | Both, and the search also waits after a settled order, up to 1.5 s | 900 | 4 | 205, 464, 16,929 (700 seeds) |
 | Both, 16 round trips (2f371215) | 3,400 | 0 | 203, 335, 838 (3,000 seeds) |
 | Timeout 4, search 16 | 400 | 0 | 210, 580, 1,158 |
-| Timeout 8, search 16 | 1,200 | 0 | 205, 338, 707 (400 seeds) |
-| **Both, 8 round trips (chosen)**, cluster version 4 | 3,000 | 1 | 203, 336, 1,879 (1,800 seeds) |
+| Both, 8 round trips (bf6b3aba), cluster version 4 | 3,000 | 1 | 203, 336, 1,879 (1,800 seeds) |
 | The same, cluster version 5 | 3,000 | 1 | 203, 336, 1,568 |
 | The same, and searches use only the links of the push tree | 3,000 | 4 | 204, 347, 2,646 |
+| **Timeout 8, search 16 (chosen)**, cluster version 4 | 1,200 | 0 | 205, 338, 707 (400 seeds) |
+| The same, cluster version 5 | 3,000 | 0 | 199, 339, 1,280 |
 
 - The second row is the rule that only an explicit answer may cause a search. It failed 8 tests of cuts and paused hosts: a link stays open for seconds after a cut, so there a timeout is the only signal.
 - Waiting after settled orders halved the queries under load, but one traced host was still 5 s behind on them. That may also explain the 83 failures above: handshakes slow the searching hosts down.
@@ -66,16 +67,16 @@ All figures are simulated. The latency is that of the last start; its deadline i
 |---|---|---|---|
 | `herd-1s` | 1 | 0 → 0 | 14.1, 15.2, 13.9 → 15.9, 15.7, 15.7 |
 | `scarcity` | 1 | 0 → 0 | 28.8, 29.8, 27.6 → 28.9, 29.7, 28.4 |
-| `herd-donors-paused` | 1 | 0 → 0 | 17.1, 17.6, 16.4 → 18.3, 18.0, 16.4 |
+| `herd-donors-paused` | 1 | 0 → 0 | 17.1, 17.6, 16.4 → 18.7, 18.0, 16.5 |
 | `zones --hosts 250`, seed 1 | 1 | 0 → 0 | 29.5 → 29.6 |
-| `herd-1s` | 0.02 | 0, 0, 0 → 0, 0, 39 | 14.8, 17.6, 15.7 → 17.3, 14.1, 17.4 |
-| `scarcity` | 0.02 | 17, 1, 1 → 3, 1, 7 | 30.3, 31.4, 28.0 → 29.5, 31.2, 29.3 |
+| `herd-1s` | 0.02 | 0, 0, 0 → 0, 0, 0 | 14.8, 17.6, 15.7 → 17.3, 14.2, 15.7 |
+| `scarcity` | 0.02 | 17, 1, 1 → 8, 5, 7 | 30.3, 31.4, 28.0 → 30.0, 31.1, 29.8 |
 
-No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames instead of 14.3; the cause was not found. On 1% of a core, 3 of 9 unchanged runs and 4 of 9 with 16 round trips ended because a request had no answer within 2 s.
+No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames instead of 14.3 with 8 round trips for both; the cause was not found. On 1% of a core, 3 of 9 unchanged runs and 4 of 9 with 16 round trips ended because a request had no answer within 2 s.
 
 **Still open.**
 
-- About one seed in 3,000 still refuses that start. In one, the donor was 3.6 s behind on queries, so the matchmakers answered "exhausted". In the other, the donor was busy with a quorum write. In both, the host then dialed members, and the handshakes delayed its grant.
+- No seed is known to refuse that start, but the samples do not separate the chosen variant from the one that refused 2 of 6,000. In one of those, the donor was 3.6 s behind on queries, so the matchmakers answered "exhausted". In the other, the donor was busy with a quorum write. In both, the host then dialed members, and the handshakes delayed its grant.
 - If the hosts have had recent starts, all of them order the released addresses at once. A start 2 s later is then refused on 18 of 100 seeds, and on 19 without the fix. We guessed that dials cause this, but there were none. On one traced seed the donor was a matchmaker, and fell 1 s behind on totals, reports, orders and probes.
 - After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6.
 

@@ -11,9 +11,10 @@ const (
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond
 	maxTimeoutScore = 8
-	// grantRoundTripCount is how many round trips to its matchmaker a host waits for a grant. A higher count
-	// delays the retry after a paused donor; see journal/bug-k28-lasting-overload.md.
-	grantRoundTripCount = 8
+	// After a matchmaker has accepted an order, the host waits retryRoundTripCount of its round trips before a
+	// retry, and searchRoundTripCount before a search, which costs more. See journal/bug-k28-lasting-overload.md.
+	retryRoundTripCount  = 8
+	searchRoundTripCount = 16
 )
 
 // retryBudget sets how long a host relies on an order. Only a timeout causes a

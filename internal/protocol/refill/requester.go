@@ -48,8 +48,8 @@ type sentOrder struct {
 	// matchmaker is 0 for a direct request.
 	matchmaker hostid.Node
 	sentAt     time.Duration
-	// minTimeout follows from the round trip of the matchmaker's first result. It is 0 before that result.
-	minTimeout time.Duration
+	// roundTrip is the time from sentAt to the matchmaker's first result, or 0 without one.
+	roundTrip time.Duration
 	// extension is added to the timeout, once, if the host itself has run late.
 	extension time.Duration
 	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
@@ -149,8 +149,8 @@ func (r *requester) runSearch(need shortage) time.Duration {
 func (r *requester) computeSearchTime() time.Duration {
 	searchAt := env.DistantPast
 	for _, sent := range r.orders {
-		if sent.minTimeout > 0 && sent.unsettledCount > 0 {
-			searchAt = max(searchAt, sent.sentAt+sent.minTimeout)
+		if sent.unsettledCount > 0 {
+			searchAt = max(searchAt, sent.sentAt+sent.scaleRoundTrip(searchRoundTripCount))
 		}
 	}
 	return searchAt
@@ -168,7 +168,8 @@ func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 	if pending.state == hasEnded {
 		return env.DistantFuture
 	}
-	return pending.sentAt + max(pending.minTimeout, r.budget.computeTimeout(!pending.awaitsGrant())) + pending.extension
+	timeout := max(pending.scaleRoundTrip(retryRoundTripCount), r.budget.computeTimeout(!pending.awaitsGrant()))
+	return pending.sentAt + timeout + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders that match isCounted do not cover,
@@ -424,8 +425,13 @@ func (r *requester) recordFirstResult(pending *sentOrder) {
 		r.budget.recordTimelyAnswer()
 	}
 	if pending.matchmaker != 0 {
-		pending.minTimeout = min(grantRoundTripCount*roundTrip, exportTimeout)
+		pending.roundTrip = roundTrip
 	}
+}
+
+// scaleRoundTrip returns the duration of count round trips to the matchmaker, up to exportTimeout.
+func (p *sentOrder) scaleRoundTrip(count int) time.Duration {
+	return min(time.Duration(count)*p.roundTrip, exportTimeout)
 }
 
 // countAwaited returns the count that the host relies on.
