@@ -17,7 +17,8 @@ const maxConfirmationAttemptCount = 4
 
 // Confirmation says which hosts are not known to have the local address plan.
 type Confirmation struct {
-	// UnconfirmedSites lists the sites of which no majority of the voters has answered.
+	// UnconfirmedSites lists the sites of which no majority of the voters has answered,
+	// and those whose borrowed voters have answered from the only site that has the plan.
 	UnconfirmedSites []string
 	// UnconfirmedOffsets holds the addresses of the span that no answering host has owned.
 	UnconfirmedOffsets block.Set
@@ -31,17 +32,18 @@ type Confirmation struct {
 // every host to which it later transfers an address, and its answer brings any newer plan.
 type confirmer struct {
 	Confirmation
-	auditor      *Auditor
-	span         block.Span
-	answered     paxos.NodeSet
-	attemptCount int
-	done         func(*Confirmation)
+	auditor       *Auditor
+	span          block.Span
+	answered      paxos.NodeSet
+	answeredSites map[string]bool
+	attemptCount  int
+	done          func(*Confirmation)
 }
 
 // ConfirmPlan exchanges the address plan with the voters of every domain, and with the
 // owners of span, which may be empty. It calls done once.
 func (a *Auditor) ConfirmPlan(span block.Span, done func(*Confirmation)) {
-	c := &confirmer{auditor: a, span: span, answered: paxos.NodeSet{}, done: done}
+	c := &confirmer{auditor: a, span: span, answered: paxos.NodeSet{}, answeredSites: map[string]bool{}, done: done}
 	c.UnconfirmedOffsets.AddSpan(span)
 	c.startAttempt()
 }
@@ -57,9 +59,9 @@ func (c *confirmer) listTargets() hostSet {
 		}
 	}
 	for _, newest := range c.listUnconfirmedDomains() {
-		for _, voter := range newest.Voters {
-			if !c.answered[voter.Node] {
-				targets[voter.Node] = view.DescribeHost(a.state, voter)
+		for _, id := range slices.Concat(newest.Voters, listBorrowingMembers(newest)) {
+			if !c.answered[id.Node] {
+				targets[id.Node] = view.DescribeHost(a.state, id)
 			}
 		}
 	}
@@ -81,12 +83,30 @@ func (c *confirmer) isConfirmed() bool {
 func (c *confirmer) listUnconfirmedDomains() []*epoch.Epoch {
 	state := c.auditor.state
 	return slices.DeleteFunc(slices.Clone(state.Epochs()), func(newest *epoch.Epoch) bool {
-		return newest.Voters.IsMajority(c.answered) || !state.NeedsQuorum(newest)
+		return (newest.Voters.IsMajority(c.answered) && !c.lacksSecondSite(newest)) || !state.NeedsQuorum(newest)
 	})
 }
 
+// lacksSecondSite reports whether the loss of one site could leave a member of newest without any copy of the plan.
+func (c *confirmer) lacksSecondSite(newest *epoch.Epoch) bool {
+	return len(c.answeredSites) < 2 && !c.answeredSites[newest.Site] && len(listBorrowingMembers(newest)) > 0
+}
+
+// listBorrowingMembers returns the unfenced members of newest if hosts of other domains are among its voters.
+func listBorrowingMembers(newest *epoch.Epoch) (ids []hostid.ID) {
+	if !newest.HasBorrowedVoters() {
+		return nil
+	}
+	for _, member := range newest.Members {
+		if member.State != epoch.Fenced {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
 func (c *confirmer) addReport(from hostid.Node, answer *report) {
-	c.answered[from] = true
+	c.answered[from], c.answeredSites[answer.Site] = true, true
 	c.HeldCount += int(answer.held.AndCardinality(&c.UnconfirmedOffsets.Bitmap))
 	for _, held := range answer.Holdings {
 		if c.UnconfirmedOffsets.Contains(held.Offset) {

@@ -52,7 +52,8 @@ type planChange struct {
 
 // ChangePlan changes the address plan. It makes no address usable while a host does not answer, unless
 // request.SkipsSilent. It succeeds only if the change would survive the loss of any site: a majority of the
-// voters of every domain has it, and for a reservation so have the owners of its addresses.
+// voters of every domain has it, in two sites if two have members, and for a reservation so have the owners
+// of its addresses.
 func (r *Runner) ChangePlan(request PlanRequest, done func(api.PlanChangeResult, error)) {
 	request.Change.IsUnrouted = request.Change.AddedBlock != nil && !request.AllowsRouted
 	r.planChanges = append(r.planChanges, &planChange{Runner: r, PlanRequest: request, done: done})
@@ -207,7 +208,7 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 		missing = fmt.Sprintf("the owners of %d addresses have not confirmed it and may still allocate them, such as %s with %s",
 			confirmation.UnconfirmedOffsets.Count(), view.DescribeHost(state, state.Ring().Lookup(first).Owner), state.Plan().ToAddress(first))
 	case len(confirmation.UnconfirmedSites) > 0:
-		missing = "it may not last, because no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
+		missing = "it may not last, because no host or no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
 	case state.Plan().Domain != 0 && c.node.Replica.FindDecidingEpoch() == nil:
 		return c.refuseCommand(advice.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
 			"repeat the command once that site is recovered")

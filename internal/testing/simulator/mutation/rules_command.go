@@ -14,6 +14,7 @@ var commandMutations = []Mutation{
 	removeGuard("cut-off-host-checks-nobody", "command/plan.go", "!deciding.Voters.IsMajority(survey.CollectNodes())", "false"),
 	removeGuard("reserve-ignores-owners", "command/plan.go", "case !confirmation.UnconfirmedOffsets.IsEmpty():", "case false:"),
 	removeGuard("plan-change-ignores-sites", "command/plan.go", "case len(confirmation.UnconfirmedSites) > 0:", "case false:"),
+	removeGuard("borrowed-voters-confirm-plan-alone", "audit/confirmation.go", "len(c.answeredSites) < 2", "false"),
 	removeGuard("init-ignores-overlaps", "bootstrap/acceptor.go", "reply.Overlaps = f.config.FindOverlaps()", ""),
 	removeGuard("joiner-ignores-overlaps", "node/overlap.go", "return n.joinCheck.refusal == nil", "return true"),
 	removeGuard("plan-change-ignores-overlaps", "command/plan.go", "c.checkOverlaps(inspections, c.getToleratedOverlap())", "nil"),
