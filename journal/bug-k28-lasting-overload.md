@@ -56,7 +56,7 @@ All figures are simulated. The latency is that of the last start; its deadline i
 | Both, 8 round trips (bf6b3aba), cluster version 4 | 3,000 | 1 | 203, 336, 1,879 (1,800 seeds) |
 | The same, cluster version 5 | 3,000 | 1 | 203, 336, 1,568 |
 | The same, and searches use only the links of the push tree | 3,000 | 4 | 204, 347, 2,646 |
-| **Timeout 8, search 16 (chosen)**, cluster version 4 | 1,200 | 0 | 205, 338, 707 (400 seeds) |
+| **Timeout 8, search 16 (chosen)**, cluster version 4 | 4,200 | 1 | 202, 336, 1,722 (3,000 seeds) |
 | The same, cluster version 5 | 3,000 | 0 | 199, 339, 1,280 |
 
 - The second row is the rule that only an explicit answer may cause a search. It failed 8 tests of cuts and paused hosts: a link stays open for seconds after a cut, so there a timeout is the only signal.
@@ -76,7 +76,7 @@ No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames 
 
 **Still open.**
 
-- No seed is known to refuse that start, but the samples do not separate the chosen variant from the one that refused 2 of 6,000. In one of those, the donor was 3.6 s behind on queries, so the matchmakers answered "exhausted". In the other, the donor was busy with a quorum write. In both, the host then dialed members, and the handshakes delayed its grant.
+- One of 7,200 seeds still refuses that start: 3652 at cluster version 4, as of 696a3541. The first result took 136 ms, so the search waited only for the limit of 350 ms. It then probed four members, 14 ms before the grant was sent to it. A higher limit for the search is the next attempt. The samples do not separate the chosen variant from the one that refused 2 of 6,000. In one of those, the donor was 3.6 s behind on queries; in the other, it was busy with a quorum write. Both hosts then probed members too. At this rate, about one change of a message in 20 selects a failing seed among the 384 that the tests assert.
 - If the hosts have had recent starts, all of them order the released addresses at once. A start 2 s later is then refused on 18 of 100 seeds, and on 19 without the fix. We guessed that dials cause this, but there were none. On one traced seed the donor was a matchmaker, and fell 1 s behind on totals, reports, orders and probes.
 - After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6.
 
