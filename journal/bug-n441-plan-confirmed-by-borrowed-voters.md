@@ -1,6 +1,6 @@
 # N441: the loss of one site undid a confirmed change of the address plan
 
-**Found by.** The campaign, in 1 of 100,000 schedules (seed 70093656 at commit 4394da69). It was not run on real daemons.
+**Found by.** The campaign, in 1 of 100,000 schedules (seed 70093656 at commit 4394da69). The loss was not reproduced on real daemons.
 
 **Symptom.** `reserve --shared` succeeded in a cluster whose sites had two hosts and one. The disk of the single host then hung, and the other site was destroyed. The survivor lacked the reservation, so `recover` was refused for the gateway on its interface. Without such an interface, the recovery would have made the reserved address allocatable.
 
@@ -16,3 +16,5 @@
 **Cost.** In a cluster of two sites, a change exits with 2 while every host of the small site is unreachable and not reclaimed. That was already so for a site of three hosts or more. The change still takes effect. In other cases the command can wait for one round trip between the sites.
 
 **Tests.** `TestPlanChangeSurvivesTheLossOfTheSiteThatLendsVoters` fails without the fix, for a voter and for a former voter. The mutation is `borrowed-voters-confirm-plan-alone`. The fix only adds a condition for success, and the models were not extended with it.
+
+`TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack` had expected `block add` to succeed while the only host of the second site was cut off, contrary to the manual. It now expects the unconfirmed result, the use of the block during the split, and a successful repetition after the heal.

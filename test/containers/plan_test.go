@@ -100,11 +100,17 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "ip", "link", "set", "host2", "nomaster")
 		})
-		r.runRinglet(a, "block", "add", addedBlock, "--skip-silent")
+		addArguments := []string{"block", "add", addedBlock, "--skip-silent"}
+		r.recordAction(trace.Command, a.address, func(record *history.Record) {
+			record.Arguments = addArguments
+			// The block is usable, but the loss of site a would take every copy of the change.
+			require.Contains(t, a.failRinglet(addArguments...), `has confirmed it: "b"`)
+		})
 		containers = append(containers, r.startContainer(a))
 		require.Equal(t, localapi.NoSpace, r.allocateAddress(b, "refused").Outcome)
 		r.recordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "ip", "link", "set", "host2", "master", "switch") })
 		r.waitForAgreement()
+		a.runRinglet(addArguments...)
 
 		t.Log("become dual-stack")
 		r.runRinglet(b, "block", "enable-ipv6", ipv6Prefix)
