@@ -15,6 +15,6 @@
 
 **Cost.** In a cluster of two sites, a change exits with 2 while every host of the small site is unreachable and not reclaimed. That was already so for a site of three hosts or more. The change still takes effect. In other cases the command can wait for one round trip between the sites.
 
-**Tests.** `TestPlanChangeSurvivesTheLossOfTheSiteThatLendsVoters` fails without the fix, for a voter and for a former voter. The mutation is `borrowed-voters-confirm-plan-alone`. The fix only adds a condition for success, and the models were not extended with it.
+**Tests.** `TestPlanChangeSurvivesTheLossOfTheSiteThatLendsVoters` fails without the fix, for a voter and for a former voter. The mutation is `borrowed-voters-confirm-plan-alone`. The model's configuration `plan-site-loss`, which was written after the fix, loses the change without that condition.
 
 `TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack` had expected `block add` to succeed while the only host of the second site was cut off, contrary to the manual. It now expects the unconfirmed result, the use of the block during the split, and a successful repetition after the heal.

@@ -1,0 +1,2 @@
+/* A confirmed change of the address plan, and then the loss of one site. */
+#include "../plan/confirmation.pml"
