@@ -37,6 +37,7 @@ var (
 // explainHold returns the error of a named request for offset that a hold of reason refuses.
 func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 	address := a.Plan().ToAddress(offset)
+	formerID, isStarting := a.quarantined.FindStartingHolder(offset)
 	switch {
 	case reason == hold.Reserved:
 		role := describeReserved(address, a.Plan().FindEntry(offset).Block)
@@ -57,6 +58,9 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 		panic(fmt.Sprintf("allocator: the hold %q refuses offset %d, but has no error", reason, offset))
 	case a.quarantined.AwaitsFirstScan():
 		return errUnscanned
+	case a.quarantined.IsConfigured(offset) && isStarting:
+		return fmt.Errorf("%w: %s was released while %q may still have been starting, so %w for up to 30 s; retry",
+			ErrAddressInUse, address, formerID, ErrGated)
 	case a.quarantined.IsConfigured(offset):
 		return advice.CauseAddressOnInterface.Errorf("%w: %s is on an interface of this host, so %w",
 			ErrAddressInUse, address, ErrGated)

@@ -77,6 +77,23 @@ func TestUnreservedAddressesPassTogetherAfterALaterScan(t *testing.T) {
 	require.NoError(t, f.CheckInvariants())
 }
 
+func TestRefusalNamesTheContainerThatMayBeStarting(t *testing.T) {
+	f := newFixture(t, block.NewSpan(10, 20))
+	f.Quarantine.EnableGate(func(bool) {})
+	f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(), true)
+	offset := block.Offset(f.allocateOffset(t, "web"))
+	f.MarkStarting("web", time.Second)
+	f.Release("web")
+	requestAfterScan := func(configured *block.Set) error {
+		f.Quarantine.FinishScan(f.Quarantine.BeginScan(), configured, true)
+		_, err := f.Allocate(Request{ID: "next", IsClaim: true, Offset: offset})
+		require.ErrorIs(t, err, ErrAddressInUse)
+		return err
+	}
+	require.ErrorContains(t, requestAfterScan(block.NewSet()), `"web" may still have been starting`)
+	require.ErrorContains(t, requestAfterScan(block.NewSet(block.NewSpan(offset, offset+1))), "is on an interface")
+}
+
 func TestReleaseOfAStartingContainerSurvivesARestartButNoReboot(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 20))
 	f.Quarantine.EnableGate(func(bool) {})

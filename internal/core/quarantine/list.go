@@ -208,6 +208,11 @@ func (l *List) AwaitsFirstScan() bool { return l.awaitsFirstScan }
 // IsConfigured returns the Entry.IsConfigured of offset.
 func (l *List) IsConfigured(offset block.Offset) bool { return l.records[offset].IsConfigured }
 
+// FindStartingHolder returns the Entry.ReleasedID of offset, if that container may still configure the address.
+func (l *List) FindStartingHolder(offset block.Offset) (id string, isStarting bool) {
+	return l.records[offset].ReleasedID, l.records[offset].configurationTimeout > 0
+}
+
 // GetNamespace returns the Entry.Namespace of offset, if it was recorded during this boot.
 func (l *List) GetNamespace(offset block.Offset) container.Namespace {
 	if released := l.records[offset]; released.boot == l.config.GetBoot() {
