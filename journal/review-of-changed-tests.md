@@ -51,3 +51,16 @@ Each of these is a deliberate change, and its test asserts the new behaviour. Th
 - `TestOverloadEndsWithTheSearchesOnEverySeed` runs 256 seeds, and K28 showed in about one of 300. It would miss the bug's return about four times in ten.
 - The expected failures of N406 and N256's restart went with version 3, but both cases remain for a release that was logged below version 4. `TestReleaseInALogBelowVersion4IsPresumedToHavePassed` asserts N256's as intended, and N406's has no test.
 - The case that remains of N149 has no test.
+
+## Second review, up to commit `f968d36f`
+
+Another model, which wrote none of the changes either, checked the later ones.
+
+| Test | Verdict |
+|---|---|
+| `TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch` | **Weaker, and restored.** It kept the delays for 8 round trips after the constant had returned to 16, so it passed with either. With its original delays, 25 and 280 ms, it passes with 16 and fails with 8. |
+| `TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated` | Intended. Its grant takes 60 ms instead of 100, because a retry now waits 8 round trips. Both tests fail without the wait. |
+| `TestOverloadEndsWithTheSearchesOnEverySeed` | An expected failure became an assertion, on 256 seeds instead of up to 3,968. It remains weak evidence by itself; the two tests above guard the mechanism. |
+| `TestReportThatIsVoidMarksNoMachineIDAsShared` | Intended, and safe beside `4c224661`. By its source, that commit reads the hook record at every cluster version, and asks about no void member. Its old entries in `SharedMachineIDs` are still obeyed. No mixed fleet was run with a void report. |
+| `TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack` | Intended (N441). It keeps every later assertion, and adds a successful repetition after the heal. It asserts the message, but not the exit code. On three real daemons that was 2 during the split and 0 after it, also with two peers of `4c224661`. |
+| `smallsite_test.go`, the model `plan-site-loss`, `TestRefusalNamesTheContainerThatMayBeStarting` | New, and they pass. Without N441's condition, the test of the lost site fails, and the model reaches its violation. |

@@ -122,7 +122,7 @@ func TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated(t *testing.T) {
 }
 
 func TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch(t *testing.T) {
-	increase := countDuringSlowGrant(t, 35*time.Millisecond, 260*time.Millisecond)
+	increase := countDuringSlowGrant(t, 25*time.Millisecond, 280*time.Millisecond)
 	require.Zero(t, increase["refill.queries_flooded"])
 	require.Zero(t, increase["refill.probes_sent"])
 }
