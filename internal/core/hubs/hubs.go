@@ -1,0 +1,82 @@
+// Package hubs divides the sites into hubs and spokes, from the member tables alone.
+// Every host is expected to reach every hub. A spoke, such as a depot, may have a thin
+// link and no path to another spoke. No safety rule may depend on the division,
+// because hosts with different epochs can disagree on it.
+package hubs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"ringlet/internal/core/epoch"
+)
+
+const (
+	// MaxCount limits the number of hubs.
+	MaxCount = 8
+	// MaxSmallSiteSize is the member count up to which a site is small.
+	MaxSmallSiteSize = 16
+	// A site is a spoke if the largest site has at least this many times its members.
+	smallSiteRatio = 3
+	largeSiteRatio = 32
+)
+
+// Layout is the division under one set of epochs. It is immutable.
+type Layout struct {
+	// Hubs and Spokes are sorted by name.
+	Hubs, Spokes []string
+	memberCounts map[string]int
+}
+
+// ComputeLayout divides the sites of epochs. Its cost does not depend on the number of members.
+func ComputeLayout(epochs []*epoch.Epoch) *Layout {
+	counts := make(map[string]int, len(epochs))
+	for _, newest := range epochs {
+		if len(newest.Members) > 0 {
+			counts[newest.Site] += len(newest.Members)
+		}
+	}
+	sites := slices.SortedFunc(maps.Keys(counts), func(first, second string) int {
+		return cmp.Or(cmp.Compare(counts[second], counts[first]), cmp.Compare(first, second))
+	})
+	layout := &Layout{memberCounts: counts}
+	for rank, site := range sites {
+		ratio := largeSiteRatio
+		if layout.IsSmall(site) {
+			ratio = smallSiteRatio
+		}
+		if rank < MaxCount && ratio*counts[site] > counts[sites[0]] {
+			layout.Hubs = append(layout.Hubs, site)
+		} else {
+			layout.Spokes = append(layout.Spokes, site)
+		}
+	}
+	slices.Sort(layout.Hubs)
+	slices.Sort(layout.Spokes)
+	return layout
+}
+
+// IsHub reports whether site is a hub. A site without members is none.
+func (l *Layout) IsHub(site string) bool { return slices.Contains(l.Hubs, site) }
+
+// IsSmall reports whether site has at most MaxSmallSiteSize members.
+func (l *Layout) IsSmall(site string) bool { return l.memberCounts[site] <= MaxSmallSiteSize }
+
+// ExpectsPath reports whether the hosts of two sites are expected to reach each other directly.
+func (l *Layout) ExpectsPath(first, second string) bool {
+	return first == second || l.IsHub(first) || l.IsHub(second)
+}
+
+// RankHubs returns the hubs other than site, in the order in which site prefers them. The
+// order differs between sites, and a change of the hubs keeps the order of the remaining ones.
+func (l *Layout) RankHubs(site string) []string {
+	ranked := slices.DeleteFunc(slices.Clone(l.Hubs), func(hub string) bool { return hub == site })
+	seed := xxh3.HashString(site)
+	slices.SortFunc(ranked, func(first, second string) int {
+		return cmp.Compare(xxh3.HashStringSeed(first, seed), xxh3.HashStringSeed(second, seed))
+	})
+	return ranked
+}
