@@ -12,9 +12,7 @@ const (
 	rebalanceStartRatio = 0.75
 	rebalanceStopRatio  = 0.9
 	rebalanceInterval   = 250 * time.Millisecond
-	// An order covers the matchmaker's share of the deficit divided by rebalanceDivisor,
-	// but at least minRebalanceCount of that share.
-	rebalanceDivisor  = 4
+	// A matchmaker orders its share of the deficit once that is half of minRebalanceCount.
 	minRebalanceCount = 8
 )
 
@@ -63,6 +61,9 @@ func (b *balancer) rebalanceSpace() {
 	}
 	// Exports are slow, so small CIDRs must start to come before the site is short of space.
 	minClass := selectMinClass(own.computeMeanFree() / 2)
+	if own.computeMeanFree() < maxReserve {
+		minClass = min(minClass, scarceClass)
+	}
 	countSurplus := func(site inventory) int {
 		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
 	}
@@ -72,15 +73,19 @@ func (b *balancer) rebalanceSpace() {
 	}
 	share := min(int((target-own.computeMeanFree())*float64(hostCount)), countSurplus(selected.inventory)) / len(b.election.matchmakers)
 	if share >= max(minRebalanceCount, 1<<minClass)/2 {
-		b.sendOrder(selected, max(share/rebalanceDivisor, min(share, minRebalanceCount), 1<<minClass), minClass)
+		b.sendOrder(selected, max(share, 1<<minClass), minClass)
 	}
 }
 
-// hasQuorumWithout reports whether the site has a quorum even if its unreportedCount
-// hosts are all dead voters. A site without one could not return what it takes.
+// hasQuorumWithout reports whether the site probably has a quorum without its unreportedCount hosts. A site
+// without one could not return what it takes. The voters are a sample of the site, so while under a third
+// of it is silent, a majority of them runs. Beyond that, every unreported host counts as a dead voter.
 func (b *balancer) hasQuorumWithout(unreportedCount int) bool {
 	newest := b.host.State.Epoch(b.election.domain)
-	return newest != nil && 2*(len(newest.CollectActiveVoters(b.host.State.Epochs()))-max(0, unreportedCount)) > len(newest.Voters)
+	if 3*unreportedCount < b.election.hostCounts[b.election.domain] {
+		unreportedCount = 0
+	}
+	return newest != nil && 2*(len(newest.CollectActiveVoters(b.host.State.Epochs()))-unreportedCount) > len(newest.Voters)
 }
 
 func (b *balancer) sendOrder(selected *source, count, minClass int) {
@@ -88,7 +93,7 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 	b.busyUntil = b.host.Now() + callLifetime/2
 	self, _ := b.host.Owner.DescribeSelf()
 	pendingCount := count
-	b.forward(selected, order{Recipient: self, Count: count, MinClass: minClass}, func(answer result) error {
+	b.forward(selected, order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count}, func(answer result) error {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}

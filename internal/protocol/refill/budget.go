@@ -7,6 +7,8 @@ import (
 
 const (
 	minOrderTimeout = 15 * time.Millisecond
+	// minLargeSiteTimeout replaces it in a site whose retries could overload its matchmakers.
+	minLargeSiteTimeout = 100 * time.Millisecond
 	// exportTimeout covers a round trip to another site and a quorum write. It also
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond

@@ -83,6 +83,8 @@ type requester struct {
 	hasSilentDonors bool
 	// filledOrderSentAt is the highest sentAt of the orders with a grant.
 	filledOrderSentAt time.Duration
+	// exhaustedUntil allows searches after a matchmaker has found no source.
+	exhaustedUntil time.Duration
 	// timedOutAt is when an order last timed out.
 	timedOutAt time.Duration
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
@@ -134,6 +136,9 @@ func (r *requester) runSearch(need shortage) time.Duration {
 	if searchAt := r.computeSearchTime(); r.host.Now() < searchAt {
 		return searchAt
 	}
+	if r.reliesOnMatchmaker() {
+		return env.DistantFuture
+	}
 	hasRecentTimeout := r.host.Now()-r.timedOutAt < 2*RequestTimeout
 	if need.waiterCount > 0 {
 		return r.search.searchFleet(need.waiterCount, need.longestWait, hasRecentTimeout)
@@ -143,6 +148,15 @@ func (r *requester) runSearch(need shortage) time.Duration {
 	}
 	return env.DistantFuture
 }
+
+// reliesOnMatchmaker reports whether a search would only add load. In a large site, only an answer
+// that there is no source, or the loss of all links to matchmakers, justifies one.
+func (r *requester) reliesOnMatchmaker() bool {
+	matchmaker, _ := r.links.selectMatchmaker()
+	return matchmaker != 0 && r.host.Now() >= r.exhaustedUntil && r.isInLargeSite()
+}
+
+func (r *requester) isInLargeSite() bool { return r.search.countSiteMembers() > maxProbedSiteSize }
 
 // computeSearchTime returns the earliest loop time at which the host may probe, dial or flood. A matchmaker that
 // has answered an order without settling it has found a source, and a search would only delay that source's grant.
@@ -169,6 +183,9 @@ func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 		return env.DistantFuture
 	}
 	timeout := max(pending.scaleRoundTrip(retryRoundTripCount), r.budget.computeTimeout(!pending.awaitsGrant()))
+	if r.isInLargeSite() {
+		timeout = max(timeout, minLargeSiteTimeout)
+	}
 	return pending.sentAt + timeout + pending.extension
 }
 
@@ -243,7 +260,7 @@ func (r *requester) isLostOrSettled(sent *sentOrder) bool {
 func (r *requester) sendDueOrders(need shortage) time.Duration {
 	matchmaker, isHealthy := r.links.selectMatchmaker()
 	nextAt := env.DistantFuture
-	if !isHealthy || r.isMatchmakingFailing {
+	if (!isHealthy || r.isMatchmakingFailing) && !r.reliesOnMatchmaker() {
 		nextAt = r.orderDirectly(need, isHealthy)
 	}
 	if matchmaker != 0 {
@@ -413,6 +430,9 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		r.urgentRetryAt = 0
 	}
 	pending.isQueued = pending.isQueued || answer.IsExhausted
+	if answer.IsExhausted && !pending.isLocal {
+		r.exhaustedUntil = r.host.Now() + RequestTimeout
+	}
 	r.handleProgress()
 	return nil
 }
