@@ -74,7 +74,7 @@ func replayTrace(selected options, source trace.Source, output io.Writer) error 
 	selected.parameters.Duration = (header.End - header.MeasureFrom).Duration()
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{
-		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true,
+		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true, AllowsLateReplies: true,
 		SiteDelay: time.Millisecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
 	})
 	r.readyAt = make([]time.Duration, r.cluster.Block.Size())

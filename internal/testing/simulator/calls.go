@@ -170,7 +170,7 @@ func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset]
 	return startCall(h, "allocate "+id, func(call *Call[block.Offset]) {
 		pauseCount := h.pauseCount
 		timeout := h.loop.AfterFunc(ReplyTimeout, func() {
-			if h.pauseCount == pauseCount {
+			if h.pauseCount == pauseCount && !h.cluster.Options.AllowsLateReplies {
 				h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, id, ReplyTimeout)
 			}
 		})

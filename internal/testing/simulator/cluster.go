@@ -57,6 +57,8 @@ type Options struct {
 	// durability are still checked. Byte counts are exact only with IsLarge,
 	// because interception adds an ID to each message.
 	IsLarge bool
+	// AllowsLateReplies omits the check of ReplyTimeout, for a run that measures the latency under overload.
+	AllowsLateReplies bool
 	// Trace, if not nil, receives one line per fault, message, change and log record.
 	Trace io.Writer
 	// HandleViolation receives the first violation and must not return. The
