@@ -79,6 +79,14 @@ const (
 	KindAuditReport Kind = 0x61
 )
 
+// Package timeline.
+const (
+	KindHistoryRequest    Kind = 0x68
+	KindHistoryAnswer     Kind = 0x69
+	KindHistoryCopy       Kind = 0x6a
+	KindHistoryCopyAnswer Kind = 0x6b
+)
+
 // Package endpoints.
 const (
 	KindEndpoint Kind = 0x70

@@ -41,6 +41,8 @@ type Result struct {
 	// HasWaited means that the request waited for verification, admission or a peer.
 	// It is also set with an error.
 	HasWaited bool
+	// Delays is also set with an error. Only Service sets its Total.
+	Delays Delays
 }
 
 // allocationCall is one running Allocate.
@@ -50,6 +52,7 @@ type allocationCall struct {
 	// number orders the call among all requests.
 	number uint64
 	callDeadlines
+	callDelays
 	hasWaited, hasScanned, hasAwaitedFormer bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
 	isReattaching bool
@@ -60,6 +63,9 @@ type allocationCall struct {
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	call := &allocationCall{Allocation: request, path: p, callDeadlines: p.computeDeadlines(request.Caller), hasWaited: p.node.IsVerifying(), done: done}
 	call.number = p.rollback.beginRequest(request.ID)
+	if call.hasWaited {
+		call.beginWait(&call.delays.Peers)
+	}
 	p.awaitVerification(call.arrival, call.checkNamespace)
 }
 
@@ -71,6 +77,7 @@ func (c *allocationCall) buildRequest() allocator.Request {
 }
 
 func (c *allocationCall) assignAddress(err error) {
+	c.endWait()
 	var allocation allocator.Allocation
 	switch {
 	case err != nil:
@@ -103,6 +110,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		c.finishCall(allocator.Allocation{}, err)
 		return
 	}
+	c.beginWait(&c.delays.Peers)
 	c.hasWaited = true
 	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
 	var allocation allocator.Allocation
@@ -168,6 +176,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
+	c.beginWait(&c.delays.Disk)
 	c.path.syncResult(allocation.Sequence, err, c.syncDeadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {
 			err = ErrDisconnected
@@ -180,6 +189,7 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 }
 
 func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) {
+	c.endWait()
 	if err != nil && c.retryAfterPause(allocation) {
 		return
 	}
@@ -189,17 +199,17 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 				c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) {})
 			}
 		})
-		c.done(Result{allocation, c.hasWaited}, nil)
+		c.done(Result{allocation, c.hasWaited, c.delays}, nil)
 		return
 	}
 	rollbackSequence := c.path.rollback.endRequest(c.ID, allocation, err == nil)
 	switch {
 	case err == nil:
-		c.done(Result{allocation, c.hasWaited}, nil)
+		c.done(Result{allocation, c.hasWaited, c.delays}, nil)
 	case rollbackSequence != 0:
 		// The allocation may become durable, so a crash would leak it unless its rollback does too.
-		c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) { c.done(Result{HasWaited: c.hasWaited}, err) })
+		c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) { c.done(Result{HasWaited: c.hasWaited, Delays: c.delays}, err) })
 	default:
-		c.done(Result{HasWaited: c.hasWaited}, err)
+		c.done(Result{HasWaited: c.hasWaited, Delays: c.delays}, err)
 	}
 }

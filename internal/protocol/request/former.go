@@ -19,6 +19,7 @@ func (c *allocationCall) retryAfterFormerScan(err error) bool {
 		return false
 	}
 	c.hasAwaitedFormer, c.hasWaited = true, true
+	c.beginWait(&c.delays.Gate)
 	offsets := block.NewSet(block.NewSpan(former.Offset, former.Offset+1))
 	deadline := min(c.path.driver.Now()+formerScanTimeout, c.arrival+waitTimeout)
 	subscribe := func(finish func()) { c.path.node.Allocator.Quarantine.AwaitGate(offsets, finish) }

@@ -32,6 +32,7 @@ func (c *allocationCall) retryAfterReplacement(err error) bool {
 		return false
 	}
 	c.Replacer, c.hasWaited = nil, true
+	c.beginWait(&c.delays.Gate)
 	getRemainingTime := func() time.Duration { return c.arrival + replacementTimeout - p.driver.Now() }
 	p.awaitScan(c.arrival, p.node.Allocator.Quarantine.AwaitScan, func(scan gate.Scan, err error) {
 		isGone := err == nil && replacer.IsGone(holder, scan, getRemainingTime())

@@ -81,6 +81,7 @@ func (c *allocationCall) checkNamespace(err error) {
 		return
 	}
 	c.hasWaited = true
+	c.beginWait(&c.delays.Gate)
 	c.path.awaitScan(c.arrival, c.path.node.Allocator.Quarantine.AwaitFastScan, func(scan gate.Scan, err error) {
 		if scan.Err != nil {
 			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
@@ -107,6 +108,7 @@ func (c *allocationCall) retryAfterScan(err error) bool {
 		return false
 	}
 	c.hasScanned, c.hasWaited = true, true
+	c.beginWait(&c.delays.Gate)
 	local, hostGate := c.path.node.Allocator, c.path.node.Gate
 	c.path.awaitScan(c.arrival, func(callback func()) {
 		if c.IsClaim {

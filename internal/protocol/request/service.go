@@ -45,7 +45,8 @@ func (s *Service) Allocate(request Allocation) (result Result, err error) {
 		arrival -= queued.GetQueueTime()
 	}
 	s.path.Allocate(request, func(value Result, failure error) { result, err = value, failure })
-	s.observer.RecordAllocation(s.Now()-arrival, result.HasWaited, err)
+	result.Delays.Total = s.Now() - arrival
+	s.observer.RecordAllocation(result.Delays.Total, result.HasWaited, err)
 	return result, err
 }
 
