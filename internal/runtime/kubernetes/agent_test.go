@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/rest"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
@@ -152,7 +154,7 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 			f.version++
 		}
 		current.Data, current.Metadata.ResourceVersion = f.data[name], strconv.Itoa(f.version)
-		current.Metadata.UID = fmt.Sprint(name, "-", f.secretCount)
+		current.Metadata.UID = types.UID(fmt.Sprint(name, "-", f.secretCount))
 		_ = json.NewEncoder(writer).Encode(current)
 	}
 }
@@ -168,7 +170,9 @@ func newOptions(t *testing.T, fake *fakeAPIServer) (*options, *kubeapi.Client) {
 		nodeName: "n1", hostIP: fake.getNodeAddress(1), siteLabel: "zone", peerPort: "16790", metricsPort: "0", dataDirectory: directory,
 		recordName: recordName, keySecretName: "ringlet-key", generatesKey: true, dryRunTimeout: supervisor.LivenessTimeout,
 	}
-	return values, &kubeapi.Client{URL: server.URL, TokenDirectory: directory, HTTP: server.Client()}
+	apiClient, err := kubeapi.NewClient(&rest.Config{Host: server.URL, BearerTokenFile: directory + "/token", QPS: -1}, "kube-system")
+	require.NoError(t, err)
+	return values, apiClient
 }
 
 func createAgent(t *testing.T, values *options, server *kubeapi.Client, handler slog.Handler) *agent {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"k8s.io/klog/v2"
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
@@ -60,6 +61,7 @@ func NewCommand() *cobra.Command {
 		Use: "run", Short: "Configure, start and supervise the daemon", Args: cobra.NoArgs,
 		RunE: values.withAPIServer(func(ctx context.Context, values *options, server *kubeapi.Client) error {
 			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("component", "agent")
+			klog.SetSlogLogger(logger)
 			started, err := newAgent(values, server, logger)
 			if err != nil {
 				return err
@@ -114,7 +116,11 @@ func (o *options) withAPIServer(action func(context.Context, *options, *kubeapi.
 			return err
 		}
 		o.executableDirectory = filepath.Dir(executable)
-		server, err := kubeapi.NewClient(o.apiServer, o.namespace)
+		config, err := kubeapi.LoadPodConfig(o.apiServer)
+		if err != nil {
+			return err
+		}
+		server, err := kubeapi.NewClient(config, o.namespace)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
@@ -116,11 +117,8 @@ func (a *agent) discoverSettings(ctx context.Context, localClusterID string) (fo
 	}
 	// A site is permanent, so a label that changes later does not apply.
 	found.Site = cmp.Or(a.options.site, a.settings.Site, a.label.site)
-	info := self.Status.NodeInfo
-	found.Runtime = info.ContainerRuntimeVersion
-	found.MachineID = map[string]string{
-		"machineID": info.MachineID, "systemUUID": info.SystemUUID, "providerID": self.Spec.ProviderID,
-	}[a.options.machineIDSource]
+	found.Runtime = self.Status.NodeInfo.ContainerRuntimeVersion
+	found.MachineID = kubeapi.GetMachineID(&self, a.options.machineIDSource)
 	if found.ServiceCIDRs, err = a.server.ListServiceCIDRs(ctx); err != nil {
 		return found, err
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
@@ -74,7 +73,7 @@ func (s *keyStore) followSecret(ctx context.Context) {
 	for supervisor.SleepFor(ctx, max(kubeapi.MaxInterval, s.server.GetRetryDelay())) {
 		if contents, err := s.initializeSecret(ctx, nil); err == nil {
 			s.secretContents.Store(&contents)
-		} else if errors.Is(err, kubeapi.ErrNotPermitted) && !hasWarned {
+		} else if kubeapi.IsNotPermitted(err) && !hasWarned {
 			hasWarned = true
 			s.Logger.Warn("this deleted pod cannot read its Secret, so it would miss a key rotation; "+
 				"finish or roll back the rollout first", "error", err)

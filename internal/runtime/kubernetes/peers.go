@@ -36,9 +36,10 @@ func (a *agent) listPeers(ctx context.Context) ([]peer, error) {
 			return nil, err
 		}
 		for _, pod := range endpoints {
-			for _, address := range pod.Addresses {
-				if address.Is4() == a.options.hostIP.Is4() {
-					isReady[address] = isReady[address] || pod.Conditions.Ready
+			for _, text := range pod.Addresses {
+				address, err := netip.ParseAddr(text)
+				if err == nil && address.Is4() == a.options.hostIP.Is4() {
+					isReady[address] = isReady[address] || (pod.Conditions.Ready != nil && *pod.Conditions.Ready)
 				}
 			}
 		}

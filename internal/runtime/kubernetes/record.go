@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"ringlet/internal/runtime/kubernetes/kubeapi"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 )
 
 // These are the fields of the record and of its backup.
@@ -151,11 +151,11 @@ func (r *clusterRecord) selectIDToStore(ctx context.Context, candidate, unconfir
 func (r *clusterRecord) writeBackup(ctx context.Context, recordedID string) error {
 	if recordedID != "" && recordedID != r.backedUpID {
 		secret, err := r.server.GetDataObject(ctx, "secrets/"+r.options.keySecretName)
-		if uid := secret.Metadata.UID; err == nil {
+		if uid := string(secret.Metadata.UID); err == nil {
 			data := map[string]string{
 				clusterIDField: recordedID, installationIDField: r.installationID, secretUIDField: uid,
 			}
-			err = r.server.ApplyConfigMap(ctx, r.options.recordName+"-backup", data, r.options.keySecretName, uid)
+			err = r.server.ApplyConfigMap(ctx, r.options.recordName+"-backup", data, secret)
 		}
 		if err != nil {
 			return fmt.Errorf("back up the cluster's ID: %w", err)
@@ -168,14 +168,14 @@ func (r *clusterRecord) writeBackup(ctx context.Context, recordedID string) erro
 // readBackup returns the ID in the backup, or "" unless that belongs to this installation or to this pod's Secret.
 func (r *clusterRecord) readBackup(ctx context.Context) (string, error) {
 	backup, err := r.server.GetDataObject(ctx, "configmaps/"+r.options.recordName+"-backup")
-	if errors.Is(err, kubeapi.ErrNotFound) {
+	if apierrors.IsNotFound(err) {
 		return "", nil
 	}
 	if err != nil || backup.Data[installationIDField] == r.installationID {
 		return backup.Data[clusterIDField], err
 	}
 	secret, err := r.server.GetDataObject(ctx, "secrets/"+r.options.keySecretName)
-	if err != nil || backup.Data[secretUIDField] != secret.Metadata.UID {
+	if err != nil || backup.Data[secretUIDField] != string(secret.Metadata.UID) {
 		return "", err
 	}
 	return backup.Data[clusterIDField], nil
@@ -190,7 +190,7 @@ func (e *environment) requireNoServingPod(ctx context.Context) error {
 			return fmt.Errorf("the pod %s on the node %s was last reported as ready, so a cluster exists; "+
 				"waiting for it to restore the ConfigMap %s and the Secret %s; "+
 				"if its machine is gone for good, delete the Node",
-				other.Metadata.Name, other.Spec.NodeName, e.options.recordName, e.options.keySecretName)
+				other.Name, other.NodeName, e.options.recordName, e.options.keySecretName)
 		}
 	}
 	return err

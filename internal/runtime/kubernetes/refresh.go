@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+
 	"ringlet/internal/api"
 	"ringlet/internal/platform/hostnetwork"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
@@ -83,7 +85,7 @@ func (a *agent) followNodeAddress(ctx context.Context) error {
 	previous := a.options.hostIP
 	self, err := a.server.GetNode(ctx, a.options.nodeName)
 	// This is the order in which the kubelet selects a pod's hostIP.
-	for _, kind := range []string{"InternalIP", "ExternalIP"} {
+	for _, kind := range []corev1.NodeAddressType{corev1.NodeInternalIP, corev1.NodeExternalIP} {
 		for _, entry := range self.Status.Addresses {
 			address, _ := netip.ParseAddr(entry.Address)
 			if entry.Type == kind && address.BitLen() == previous.BitLen() && !hostnetwork.HasLostAddress(address) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+
 	"ringlet/internal/api"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 )
@@ -31,13 +33,13 @@ type siteLabel struct {
 }
 
 type nodeReply struct {
-	self        kubeapi.Node
+	self        corev1.Node
 	err         error
 	arrivalTime time.Time
 }
 
 // readNode returns the pod's Node, and updates l.site.
-func (l *siteLabel) readNode(ctx context.Context, savedSite string) (kubeapi.Node, error) {
+func (l *siteLabel) readNode(ctx context.Context, savedSite string) (corev1.Node, error) {
 	self, err := l.server.GetNode(ctx, l.options.nodeName)
 	if err != nil {
 		return self, err
@@ -46,9 +48,9 @@ func (l *siteLabel) readNode(ctx context.Context, savedSite string) (kubeapi.Nod
 	return self, l.applyNode(self, savedSite)
 }
 
-func (l *siteLabel) applyNode(self kubeapi.Node, savedSite string) error {
-	label := self.Metadata.Labels[l.options.siteLabel]
-	if slices.Contains(self.Spec.Taints, kubeapi.Taint{Key: uninitializedTaint}) {
+func (l *siteLabel) applyNode(self corev1.Node, savedSite string) error {
+	label := self.Labels[l.options.siteLabel]
+	if hasTaint(&self, uninitializedTaint) {
 		// The cloud controller may need the pod network, so the agent waits only for a value that it lacks.
 		const format = "the cloud controller has not initialized the node, so its %s is unknown; " +
 			"if that controller needs the pod network, give it hostNetwork, or %s"
@@ -61,6 +63,10 @@ func (l *siteLabel) applyNode(self kubeapi.Node, savedSite string) error {
 	}
 	l.site = cmp.Or(label, savedSite, defaultSite)
 	return nil
+}
+
+func hasTaint(node *corev1.Node, keys ...string) bool {
+	return slices.ContainsFunc(node.Spec.Taints, func(taint corev1.Taint) bool { return slices.Contains(keys, taint.Key) })
 }
 
 // prepareVariables precedes each start of a daemon. A node that lacksState may have been relabelled for its reset.

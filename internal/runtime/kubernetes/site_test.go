@@ -83,7 +83,7 @@ func TestRestartOfADaemonDoesNotWaitForAHungAPIServer(t *testing.T) {
 	fake.isHung.Store(true)
 	// The record's mount is outdated, and an earlier attempt to read the label has failed.
 	local.settings.ClusterID, local.record.recordedID, local.label.retryTime = otherClusterID, otherClusterID, time.Now()
-	local.server.HTTP.Timeout = 0
+	local.server.RequestTimeout = 0
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	local.refreshAfterFailure(ctx)

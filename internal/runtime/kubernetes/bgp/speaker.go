@@ -13,6 +13,9 @@ import (
 	"slices"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/bird"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
@@ -98,7 +101,7 @@ func (s *Speaker) Run(ctx context.Context) error {
 func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Process) error {
 	_, err := s.Server.CountSelectedNodes(ctx, "ringlet-bgp")
 	// Helm removes the DaemonSet together with its ServiceAccount.
-	if !errors.Is(err, kubeapi.ErrNotFound) && !errors.Is(err, kubeapi.ErrNotPermitted) {
+	if !apierrors.IsNotFound(err) && !kubeapi.IsNotPermitted(err) {
 		return nil
 	}
 	process.Stop()
@@ -143,10 +146,10 @@ func (s *Speaker) updateFacts(ctx context.Context) (err error) {
 		s.facts.Blocks = append([]netip.Prefix{status.CIDR}, status.AddedCIDRs...)
 	}
 	if time.Since(s.labelTime) > labelInterval && s.Server.GetRetryDelay() == 0 {
-		var self kubeapi.Node
+		var self corev1.Node
 		s.labelTime = time.Now()
 		if self, err = s.Server.GetNode(ctx, s.NodeName); err == nil {
-			s.facts.Labels = self.Metadata.Labels
+			s.facts.Labels = self.Labels
 		}
 	}
 	if time.Since(s.gatewayTime) > gatewayInterval && slices.ContainsFunc(s.Values.Peers, Peer.isGateway) {

@@ -1,66 +1,79 @@
-// Package kubeapi makes the agent's requests to the Kubernetes API server. It does without client-go, so that the
-// agent stays small on every node.
+// Package kubeapi has the agent's requests to the Kubernetes API server. It uses client-go's REST client and informers
+// with only the API groups that it reads. The generated clientset would link every group into each node's agent.
 package kubeapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
+	"net/url"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/client-go/rest"
 )
 
 const (
-	// Timeout limits each request.
+	// Timeout limits each request, except a watch.
 	Timeout = 5 * time.Second
 	// maxRetryAfterSeconds limits the delay that a Retry-After header can cause.
 	maxRetryAfterSeconds = 300
 )
 
-// These errors are wrapped for the status 404, and for 401 and 403.
-var (
-	ErrNotFound     = errors.New("404 Not Found")
-	ErrNotPermitted = errors.New("not permitted")
-)
+// IsNotPermitted reports whether err has the status 401 or 403.
+func IsNotPermitted(err error) bool {
+	return apierrors.IsUnauthorized(err) || apierrors.IsForbidden(err)
+}
 
 // Client is safe for concurrent use.
 type Client struct {
-	URL, Namespace string
-	// TokenDirectory is the mount of the pod's ServiceAccount.
-	TokenDirectory string
-	HTTP           *http.Client
+	// RequestTimeout is initially Timeout. Zero means no limit.
+	RequestTimeout time.Duration
+
+	namespace, tokenFile string
+	// core has the path of the core API group. A request to another group replaces that path.
+	core *rest.RESTClient
 	// retryTime is when the last Retry-After header permits the next request.
 	retryTime atomic.Pointer[time.Time]
 }
 
-// NewClient returns the client of a pod. An empty url selects the Service "kubernetes".
-func NewClient(url, namespace string) (*Client, error) {
-	const tokenDirectory = "/var/run/secrets/kubernetes.io/serviceaccount"
-	authority, err := os.ReadFile(filepath.Join(tokenDirectory, "ca.crt"))
+// LoadPodConfig returns the credentials of the pod's ServiceAccount. An empty serverURL selects the Service
+// "kubernetes".
+func LoadPodConfig(serverURL string) (*rest.Config, error) {
+	config, err := rest.InClusterConfig()
 	if err != nil {
 		return nil, fmt.Errorf("read the service account: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM(authority)
-	service := net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, IdleConnTimeout: Timeout}
-	return &Client{
-		URL: strings.TrimSuffix(cmp.Or(url, "https://"+service), "/"), Namespace: namespace,
-		TokenDirectory: tokenDirectory, HTTP: &http.Client{Timeout: Timeout, Transport: transport},
-	}, nil
+	config.Host = cmp.Or(serverURL, config.Host)
+	// The pod's HTTP proxy may need the pod network.
+	config.Proxy = func(*http.Request) (*url.URL, error) { return nil, nil }
+	// A timeout closes an HTTP/1.1 connection. HTTP/2 would send the next 45 s of requests to the same dead server.
+	config.NextProtos = []string{"http/1.1"}
+	// Callers pace their requests with a Backoff.
+	config.QPS = -1
+	return config, nil
+}
+
+// NewClient returns a client for the objects of namespace.
+func NewClient(config *rest.Config, namespace string) (*Client, error) {
+	scheme := runtime.NewScheme()
+	if err := corev1.AddToScheme(scheme); err != nil {
+		return nil, err
+	}
+	config = rest.CopyConfig(config)
+	config.APIPath, config.GroupVersion = "/api", &corev1.SchemeGroupVersion
+	config.NegotiatedSerializer = serializer.NewCodecFactory(scheme).WithoutConversion()
+	core, err := rest.RESTClientFor(config)
+	return &Client{RequestTimeout: Timeout, namespace: namespace, tokenFile: config.BearerTokenFile, core: core}, err
 }
 
 // GetRetryDelay returns how much longer the last Retry-After header applies.
@@ -71,16 +84,10 @@ func (c *Client) GetRetryDelay() time.Duration {
 	return 0
 }
 
-// readToken reads the file each time, because the kubelet replaces the token before it expires.
-func (c *Client) readToken() (string, error) {
-	token, err := os.ReadFile(filepath.Join(c.TokenDirectory, "token"))
-	return strings.TrimSpace(string(token)), err
-}
-
 // ReadServiceAccountUID returns the UID that the pod's token names, or "". It makes no request.
 func (c *Client) ReadServiceAccountUID() string {
-	token, _ := c.readToken() // Each request reports an unreadable token.
-	segments := strings.Split(token, ".")
+	token, _ := os.ReadFile(c.tokenFile) // Without a token, each request fails.
+	segments := strings.Split(string(token), ".")
 	if len(segments) != 3 {
 		return ""
 	}
@@ -94,44 +101,20 @@ func (c *Client) ReadServiceAccountUID() string {
 	return claims.Kubernetes.ServiceAccount.UID
 }
 
-func (c *Client) formatPath(group, resource string) string {
-	return group + "/namespaces/" + c.Namespace + "/" + resource
-}
-
-func getObject[Object any](ctx context.Context, c *Client, path string) (object Object, err error) {
-	err = c.sendRequest(ctx, http.MethodGet, path, "", nil, &object)
-	return object, err
-}
-
-func (c *Client) sendRequest(ctx context.Context, method, path, contentType string, patch, reply any) error {
-	token, tokenErr := c.readToken()
-	var body bytes.Buffer
-	if patch != nil {
-		_ = json.NewEncoder(&body).Encode(patch) // Strings always encode.
+// sendRequest sends request once, and decodes the reply as a Reply. The caller decides whether to repeat it.
+func sendRequest[Reply any](ctx context.Context, c *Client, request *rest.Request) (reply Reply, _ error) {
+	result := request.Timeout(c.RequestTimeout).MaxRetries(0).Do(ctx)
+	var statusCode int
+	if err := result.StatusCode(&statusCode).Error(); err != nil {
+		if seconds, hasDelay := apierrors.SuggestsClientDelay(err); hasDelay {
+			c.retryTime.Store(new(time.Now().Add(time.Duration(min(seconds, maxRetryAfterSeconds)) * time.Second)))
+		}
+		if statusCode != 0 {
+			err = fmt.Errorf("%s: %d %s: %w", request.URL().Path, statusCode, http.StatusText(statusCode), err)
+		}
+		return reply, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, &body)
-	if err = errors.Join(tokenErr, err); err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	request.Header.Set("Content-Type", cmp.Or(contentType, "application/json"))
-	response, err := c.HTTP.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
-		c.retryTime.Store(new(time.Now().Add(time.Duration(min(seconds, maxRetryAfterSeconds)) * time.Second)))
-	}
-	switch response.StatusCode {
-	case http.StatusOK, http.StatusCreated:
-		return json.NewDecoder(response.Body).Decode(reply)
-	case http.StatusNotFound:
-		return fmt.Errorf("%s %s: %w", method, request.URL, ErrNotFound)
-	}
-	message, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
-		return fmt.Errorf("%s %s: %w: %s: %s", method, request.URL, ErrNotPermitted, response.Status, message)
-	}
-	return fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, message)
+	body, _ := result.Raw() // Its error is that of result.Error.
+	err := json.Unmarshal(body, &reply)
+	return reply, err
 }

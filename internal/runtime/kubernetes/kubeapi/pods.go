@@ -2,83 +2,81 @@ package kubeapi
 
 import (
 	"context"
-	"maps"
-	"net/url"
 	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
-// Pod has the fields of a Ringlet pod that the agent reads.
+// Pod has the fields of a Ringlet pod that the agent reads, so that a list of 16,000 stays small.
 type Pod struct {
-	Metadata struct{ Name, DeletionTimestamp string }
-	Spec     struct {
-		NodeName string
-		Affinity struct {
-			NodeAffinity struct {
-				RequiredDuringSchedulingIgnoredDuringExecution struct {
-					NodeSelectorTerms []struct{ MatchFields []struct{ Values []string } }
-				}
+	Name, NodeName string
+	// DeletionTime is nil unless the pod is terminating.
+	DeletionTime *metav1.Time
+	// RequiredNodes has the node for which the DaemonSet has created the pod, even if the pod is not scheduled yet.
+	RequiredNodes  []string
+	TrueConditions []corev1.PodConditionType
+	Arguments      []string
+	requests       []corev1.ResourceList
+}
+
+func summarizePod(pod corev1.Pod) Pod {
+	summary := Pod{Name: pod.Name, NodeName: pod.Spec.NodeName, DeletionTime: pod.DeletionTimestamp}
+	for _, condition := range pod.Status.Conditions {
+		if condition.Status == corev1.ConditionTrue {
+			summary.TrueConditions = append(summary.TrueConditions, condition.Type)
+		}
+	}
+	for _, container := range pod.Spec.Containers {
+		summary.Arguments = append(summary.Arguments, container.Args...)
+		summary.requests = append(summary.requests, container.Resources.Requests)
+	}
+	affinity := pod.Spec.Affinity
+	if affinity == nil || affinity.NodeAffinity == nil {
+		return summary
+	}
+	if selector := affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution; selector != nil {
+		for _, term := range selector.NodeSelectorTerms {
+			for _, requirement := range term.MatchFields {
+				summary.RequiredNodes = append(summary.RequiredNodes, requirement.Values...)
 			}
 		}
-		Containers []container
 	}
-	Status struct{ Conditions []podCondition }
+	return summary
 }
-
-type container struct {
-	Args      []string
-	Resources struct{ Requests map[string]string }
-}
-
-type podCondition struct{ Type, Status string }
 
 // HasCondition reports whether the named condition is true.
-func (p Pod) HasCondition(name string) bool {
-	return slices.Contains(p.Status.Conditions, podCondition{name, "True"})
-}
-
-// HasArgument reports whether a container of p has the argument.
-func (p Pod) HasArgument(argument string) bool {
-	return slices.ContainsFunc(p.Spec.Containers, func(c container) bool { return slices.Contains(c.Args, argument) })
+func (p Pod) HasCondition(name corev1.PodConditionType) bool {
+	return slices.Contains(p.TrueConditions, name)
 }
 
 // HasEqualRequests reports whether the containers of p and other request the same resources.
 func (p Pod) HasEqualRequests(other Pod) bool {
-	return slices.EqualFunc(p.Spec.Containers, other.Spec.Containers, func(left, right container) bool {
-		return maps.Equal(left.Resources.Requests, right.Resources.Requests)
-	})
-}
-
-// RequiresNode reports whether the DaemonSet has created p for nodeName, even if p is not scheduled yet.
-func (p Pod) RequiresNode(nodeName string) bool {
-	for _, term := range p.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms {
-		for _, requirement := range term.MatchFields {
-			if slices.Contains(requirement.Values, nodeName) {
-				return true
-			}
-		}
-	}
-	return false
+	return equality.Semantic.DeepEqual(p.requests, other.requests)
 }
 
 // ListAllPods returns every Ringlet pod from etcd, which is only for rare decisions.
 func (c *Client) ListAllPods(ctx context.Context) ([]Pod, error) {
-	return c.listPods(ctx, url.Values{})
+	return c.listPods(ctx, metav1.ListOptions{})
 }
 
 // ListPodsOfNode returns Ringlet pods from the API server's cache. An empty nodeName selects the unscheduled ones.
 func (c *Client) ListPodsOfNode(ctx context.Context, nodeName string) ([]Pod, error) {
-	return c.listPods(ctx, url.Values{"fieldSelector": {"spec.nodeName=" + nodeName}, "resourceVersion": {"0"}})
+	return c.listPods(ctx, metav1.ListOptions{FieldSelector: "spec.nodeName=" + nodeName, ResourceVersion: "0"})
 }
 
-func (c *Client) listPods(ctx context.Context, query url.Values) (pods []Pod, _ error) {
-	query.Set("labelSelector", "app.kubernetes.io/name=ringlet")
-	query.Set("limit", "200")
+func (c *Client) listPods(ctx context.Context, options metav1.ListOptions) (pods []Pod, _ error) {
+	options.LabelSelector, options.Limit = "app.kubernetes.io/name=ringlet", 200
 	for {
-		page, err := getObject[list[Pod]](ctx, c, c.formatPath("/api/v1", "pods?"+query.Encode()))
-		pods = append(pods, page.Items...)
-		if err != nil || page.Metadata.Continue == "" {
+		request := c.core.Get().Namespace(c.namespace).Resource("pods").VersionedParams(&options, metav1.ParameterCodec)
+		page, err := sendRequest[corev1.PodList](ctx, c, request)
+		for _, pod := range page.Items {
+			pods = append(pods, summarizePod(pod))
+		}
+		if err != nil || page.Continue == "" {
 			return pods, err
 		}
-		query.Set("continue", page.Metadata.Continue)
+		options.Continue = page.Continue
 	}
 }

@@ -104,9 +104,9 @@ func (p *Pod) hasSecretOfMostNodes(ctx context.Context) bool {
 	pods, err := p.Server.ListAllPods(ctx)
 	nodes, adoptingNodes := map[string]bool{}, map[string]bool{}
 	for _, other := range pods {
-		if name := other.Spec.NodeName; name != "" && name != p.NodeName {
+		if name := other.NodeName; name != "" && name != p.NodeName {
 			nodes[name] = true
-			if other.HasCondition("Ready") && other.HasArgument("--key-secret="+p.SecretName) {
+			if other.HasCondition("Ready") && slices.Contains(other.Arguments, "--key-secret="+p.SecretName) {
 				adoptingNodes[name] = true
 			}
 		}

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -30,10 +29,9 @@ func (p *Pod) findSuccessors(ctx context.Context) (found successors, _ error) {
 	pods, err := p.Server.ListPodsOfNode(ctx, p.NodeName)
 	var self kubeapi.Pod
 	for _, other := range pods {
-		if other.Metadata.Name == p.Name {
-			deadline, err := time.Parse(time.RFC3339, other.Metadata.DeletionTimestamp)
-			self, found.hasGracePeriodEnded = other, err == nil && time.Now().After(deadline)
-		} else if other.Metadata.DeletionTimestamp == "" {
+		if other.Name == p.Name {
+			self, found.hasGracePeriodEnded = other, other.DeletionTime != nil && time.Now().After(other.DeletionTime.Time)
+		} else if other.DeletionTime == nil {
 			found.hasPod, found.hasReadyPod = true, found.hasReadyPod || other.HasCondition("Ready")
 		}
 	}
@@ -43,7 +41,7 @@ func (p *Pod) findSuccessors(ctx context.Context) (found successors, _ error) {
 	pods, err = p.Server.ListPodsOfNode(ctx, "")
 	// An unscheduled successor with this pod's requests fits once this pod has ended, and may need it to end.
 	found.hasPod = slices.ContainsFunc(pods, func(other kubeapi.Pod) bool {
-		return other.Metadata.DeletionTimestamp == "" && other.RequiresNode(p.NodeName) && !other.HasEqualRequests(self)
+		return other.DeletionTime == nil && slices.Contains(other.RequiredNodes, p.NodeName) && !other.HasEqualRequests(self)
 	})
 	return found, err
 }
@@ -75,7 +73,7 @@ func (p *Pod) WaitForSuccessor(ctx context.Context, isRunningDaemon func() bool)
 		found, err := p.findSuccessors(ctx)
 		isStablyReady := readiness.measureDuration(found.hasReadyPod) >= stableReadinessDuration
 		// An uninstallation removes the ServiceAccount.
-		isUninstalled := denial.measureDuration(errors.Is(err, kubeapi.ErrNotPermitted)) >= denialTimeout
+		isUninstalled := denial.measureDuration(kubeapi.IsNotPermitted(err)) >= denialTimeout
 		// A working successor has the lock. After a rollback, the ready pod is the predecessor, which only waits.
 		if isUninstalled || isStablyReady || (found.hasReadyPod && !isRunningDaemon()) || found.hasGracePeriodEnded {
 			return

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,11 +14,12 @@ import (
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 
 	"github.com/stretchr/testify/require"
+	"k8s.io/client-go/rest"
 )
 
 func waitForSuccessorOfPreviousPod(ctx context.Context, t *testing.T, server *httptest.Server) {
-	client := &kubeapi.Client{URL: server.URL, HTTP: server.Client(), TokenDirectory: t.TempDir()}
-	require.NoError(t, os.WriteFile(client.TokenDirectory+"/token", nil, 0o600))
+	client, err := kubeapi.NewClient(&rest.Config{Host: server.URL, QPS: -1}, "kube-system")
+	require.NoError(t, err)
 	previous := Pod{Name: "previous", NodeName: "n1", Server: client, Logger: slog.New(slog.DiscardHandler)}
 	previous.WaitForSuccessor(ctx, func() bool { return false })
 }
