@@ -71,7 +71,7 @@ func TestCommandsOnThreeHosts(t *testing.T) {
 	require.Contains(t, runOnHost(t, hosts[0], 1, "reclaim", "a-2", "--destroyed"), "ringlet reclaim "+hosts[1].GetOverview().HostID+" --destroyed  # active")
 	require.Contains(t, runOnHost(t, hosts[0], 1, "recover"), "--inventory-command is required")
 	require.Contains(t, runOnHost(t, hosts[0], 1, "reset", "--data-dir", hosts[0].Config.Storage.DataDirectory), "in use by another ringlet process")
-	require.Contains(t, runOnHost(t, hosts[1], 1, "leave"), "still has allocations")
+	require.Contains(t, runOnHost(t, hosts[1], 1, "leave"), "still has allocations, or addresses on interfaces (1): web/1;")
 
 	oldIdentity := hosts[1].GetOverview().HostID
 	runOnHost(t, hosts[1], 0, "release", "web/1")

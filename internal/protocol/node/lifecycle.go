@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
@@ -141,7 +144,27 @@ func (n *Node) explainRemainingAddresses(count int) error {
 	if space := n.Allocator.CopySpace(); space.Retained.CopyIntersection(space.Gated).Count() >= count {
 		return advice.CausePortMapping.Errorf("%d released addresses still have the published ports of their former containers", count)
 	}
-	return fmt.Errorf("%w (%d); stop the containers or release their addresses first", ErrHasAllocations, count)
+	return fmt.Errorf("%w (%d)%s; stop the containers or release their addresses first",
+		ErrHasAllocations, count, n.describeHolders())
+}
+
+// describeHolders returns ": " and the names of the first containers that have an allocation, or "" if none has.
+func (n *Node) describeHolders() string {
+	const maxNameCount = 20
+	allocations, _ := n.Allocator.ListAllocations()
+	var names []string
+	for _, allocation := range allocations {
+		names = append(names, cmp.Or(allocation.Name, allocation.ID))
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	switch {
+	case len(names) == 0:
+		return ""
+	case len(names) > maxNameCount:
+		return fmt.Sprintf(": %s and %d more", strings.Join(names[:maxNameCount], ", "), len(names)-maxNameCount)
+	}
+	return ": " + strings.Join(names, ", ")
 }
 
 // Leave grants the host's space to its peers and ends its identity. It must follow a complete scan,
