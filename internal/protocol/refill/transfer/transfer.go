@@ -74,6 +74,9 @@ type Sender struct {
 	// IsDraining means that the host is leaving: it takes no space, and gives space
 	// away although its allocator is closed.
 	IsDraining bool
+	// IsRetiring means that `ringlet drain` is in effect: the host orders space only for waiting requests, and keeps
+	// no reserve.
+	IsRetiring bool
 }
 
 // NewSender registers the handler for the grants of Deliver.
@@ -91,7 +94,7 @@ func (s *Sender) CanOrder() bool {
 }
 
 // CanTrade reports whether the host may both take and give space on its own initiative.
-func (s *Sender) CanTrade() bool { return s.CanOrder() && s.host.IsEligible() }
+func (s *Sender) CanTrade() bool { return s.CanOrder() && !s.IsRetiring && s.host.IsEligible() }
 
 // CanGive reports whether the host may start a grant. The
 // allocator is Closed while a rebooted host checks whether its state is stale.
