@@ -22,26 +22,40 @@ import (
 
 const (
 	// A free address keeps its flows for one to two times flowRetention, which batches their deletion.
-	// That is less than the default reuse delay, so that a request rarely waits for it.
+	// That is less than the default reuse delay, so that a request rarely has flows to delete.
 	flowRetention = 10 * time.Second
 	// shortFlowRetention replaces flowRetention while released addresses are about to be reused.
 	// It must exceed the time between the DEL and the ADD of a network reload.
 	shortFlowRetention = 2 * time.Second
 	// flowCheckInterval limits how long flows remain after their address has moved to another host.
 	flowCheckInterval = 100 * time.Millisecond
+	// listingPauseFactor times a dump's duration is the pause before the next listing on a host with
+	// space, whose listings thus take at most a tenth of one processor.
+	listingPauseFactor = 9
 	// FlowDeletionTimeout limits the wait for a deletion, from a request's arrival or the stop of the daemon.
 	FlowDeletionTimeout = time.Second
 )
 
 // staleFlows holds the released addresses whose conntrack entries would lead to their next holder.
 // The release itself must not delete those: `podman network reload` sends DEL and ADD for a
-// running container, and each deletion reads the whole table. It is safe for concurrent use.
+// running container. Finding them reads the whole table, so they are listed in the background,
+// and the request that reuses an address only deletes its list. It is safe for concurrent use.
 type staleFlows struct {
+	table      flowTable
+	logger     *slog.Logger
+	failureLog rate.Sometimes
+
 	mutex    sync.Mutex
 	byOffset map[block.Offset]*flowOwner
 	wakeups  chan struct{}
 	// directory, unless empty, has a file for each element of byOffset, so that a crash loses none.
 	directory string
+}
+
+// flowTable is the kernel's conntrack table.
+type flowTable struct {
+	listFlows   func([]netip.Addr) (map[netip.Addr][]conntrack.Flow, error)
+	deleteFlows func([]conntrack.Flow) error
 }
 
 // flowOwner describes the last holder of an address.
@@ -50,6 +64,9 @@ type flowOwner struct {
 	scannedAt time.Time
 	// removed is closed when it leaves staleFlows.
 	removed chan struct{}
+	// flows is the result of the latest dump, if isListed. Both require the mutex of staleFlows.
+	flows    []conntrack.Flow
+	isListed bool
 }
 
 func (f *staleFlows) addOwner(offset block.Offset, id string) {
@@ -57,9 +74,8 @@ func (f *staleFlows) addOwner(offset block.Offset, id string) {
 	defer f.mutex.Unlock()
 	if len(f.byOffset) == 0 {
 		f.byOffset = map[block.Offset]*flowOwner{}
-		f.requestCheck()
 	}
-	f.byOffset[offset] = &flowOwner{id, time.Now(), make(chan struct{})}
+	f.byOffset[offset] = &flowOwner{id: id, scannedAt: time.Now(), removed: make(chan struct{})}
 	if f.directory != "" && os.MkdirAll(f.directory, 0o700) == nil {
 		// A full runtime directory must not keep the address gated.
 		_ = os.WriteFile(f.getPath(offset), []byte(id), 0o600)
@@ -101,6 +117,7 @@ func (f *staleFlows) loadOwners(directory string) {
 		}
 	}
 	f.directory = directory
+	f.requestCheck()
 }
 
 func (f *staleFlows) requestCheck() {
@@ -115,15 +132,25 @@ func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time
 	f := &q.flows
 	f.mutex.Lock()
 	owner := f.byOffset[allocation.Offset]
+	isListed := owner != nil && owner.isListed
 	f.mutex.Unlock()
 	if owner == nil || owner.id == allocation.ID {
 		return
 	}
-	f.requestCheck()
+	if isListed {
+		go f.deleteListedFlows(map[block.Offset]*flowOwner{allocation.Offset: owner})
+	} else {
+		f.requestCheck()
+	}
 	select {
 	case <-owner.removed:
 	case <-time.After(time.Until(deadline)):
 	}
+}
+
+// isNearlyFull reports whether released addresses are about to be reused. It requires the mutex.
+func (f *staleFlows) isNearlyFull(local *allocator.Allocator) bool {
+	return local.Counts().Ready <= len(f.byOffset)
 }
 
 // selectDueOwners returns the owners whose flows must end now, and removes those that have their address again.
@@ -132,7 +159,7 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 	defer f.mutex.Unlock()
 	due, now := map[block.Offset]*flowOwner{}, time.Now()
 	retention := flowRetention
-	if local.Counts().Ready <= len(f.byOffset) {
+	if f.isNearlyFull(local) {
 		retention = shortFlowRetention
 	}
 	for offset, owner := range f.byOffset {
@@ -145,15 +172,64 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 	return due
 }
 
-// deleteFlows repeats no deletion that fails, because a kernel without ctnetlink would fail each one.
-func (f *staleFlows) deleteFlows(owners map[block.Offset]*flowOwner, plan *block.Plan) (remainingCount int, _ error) {
-	err := conntrack.DeleteFlows(listAddresses(maps.Keys(owners), plan))
+// needsListing reports whether an owner lacks its list. A host with space waits until pauseEnd.
+func (f *staleFlows) needsListing(local *allocator.Allocator, pauseEnd time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, owner := range f.byOffset {
+		if !owner.isListed {
+			return f.isNearlyFull(local) || !time.Now().Before(pauseEnd)
+		}
+	}
+	return false
+}
+
+func (f *staleFlows) copyOwners() map[block.Offset]*flowOwner {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return maps.Clone(f.byOffset)
+}
+
+// listFlows renews the list of every owner with one dump. It repeats none that
+// fails, because a kernel without ctnetlink would fail each one.
+func (f *staleFlows) listFlows(plan *block.Plan) {
+	owners := f.copyOwners()
+	flowsByAddress, err := f.table.listFlows(listAddresses(maps.Keys(owners), plan))
+	f.logFailure(err)
+	flowsByOffset := map[block.Offset][]conntrack.Flow{}
+	for address, flows := range flowsByAddress {
+		offset, _ := plan.ToOffset(address) // listAddresses has converted it from an offset.
+		flowsByOffset[offset] = append(flowsByOffset[offset], flows...)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for offset, owner := range owners {
+		owner.flows, owner.isListed = flowsByOffset[offset], true
+	}
+}
+
+// deleteListedFlows skips an owner that has been removed, since its list may have the next holder's flows.
+func (f *staleFlows) deleteListedFlows(owners map[block.Offset]*flowOwner) {
+	var flows []conntrack.Flow
+	f.mutex.Lock()
+	for _, owner := range owners {
+		if !isClosed(owner.removed) {
+			flows = append(flows, owner.flows...)
+		}
+	}
+	f.mutex.Unlock()
+	f.logFailure(f.table.deleteFlows(flows))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for offset, owner := range owners {
 		f.removeOwner(offset, owner)
 	}
-	return len(f.byOffset), err
+}
+
+func (f *staleFlows) logFailure(err error) {
+	if err != nil {
+		f.failureLog.Do(func() { f.logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
+	}
 }
 
 // DeleteAllFlows runs when the daemon stops. No daemon follows a leave.
@@ -161,17 +237,16 @@ func (q *Queue) DeleteAllFlows() error {
 	f, local := &q.flows, q.local
 	// This spares the flows of each ID that has its address again.
 	f.selectDueOwners(local)
-	f.mutex.Lock()
-	owners := maps.Clone(f.byOffset)
-	f.mutex.Unlock()
-	result := make(chan error, 1)
+	finished := make(chan struct{})
 	go func() {
-		_, err := f.deleteFlows(owners, local.Plan())
-		result <- err
+		defer close(finished)
+		owners := f.copyOwners()
+		f.listFlows(local.Plan())
+		f.deleteListedFlows(owners)
 	}()
 	select {
-	case err := <-result:
-		return err
+	case <-finished:
+		return nil
 	case <-time.After(FlowDeletionTimeout):
 		return fmt.Errorf("timeout after %s", FlowDeletionTimeout)
 	}
@@ -192,9 +267,9 @@ func listAddresses(offsets iter.Seq[block.Offset], plan *block.Plan) (addresses 
 	return addresses
 }
 
-func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocator, logger *slog.Logger) {
-	failureLog := rate.Sometimes{Interval: time.Hour}
+func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocator) {
 	var nextCheck <-chan time.Time
+	var pauseEnd time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -202,15 +277,33 @@ func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocato
 		case <-f.wakeups:
 		case <-nextCheck:
 		}
-		remainingCount, err := f.deleteFlows(f.selectDueOwners(local), local.Plan())
-		if err != nil {
-			failureLog.Do(func() { logger.Warn("cannot delete the conntrack entries of released addresses", "error", err) })
+		if due := f.selectDueOwners(local); len(due) > 0 || f.needsListing(local, pauseEnd) {
+			startTime := time.Now()
+			f.listFlows(local.Plan())
+			pauseEnd = time.Now().Add(listingPauseFactor * time.Since(startTime))
+			f.deleteListedFlows(due)
+			// A request may have taken an address during the dump.
+			f.deleteListedFlows(f.selectReusedOwners(local))
 		}
 		nextCheck = nil
-		if remainingCount > 0 {
+		if len(f.copyOwners()) > 0 {
 			nextCheck = time.After(flowCheckInterval)
 		}
 	}
+}
+
+// selectReusedOwners returns the listed owners whose address another ID has.
+func (f *staleFlows) selectReusedOwners(local *allocator.Allocator) map[block.Offset]*flowOwner {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	reused := map[block.Offset]*flowOwner{}
+	for offset, owner := range f.byOffset {
+		holder, isHeld := local.LookupOffset(offset)
+		if isHeld && holder.ID != owner.id && owner.isListed {
+			reused[offset] = owner
+		}
+	}
+	return reused
 }
 
 func isClosed(signal <-chan struct{}) bool {

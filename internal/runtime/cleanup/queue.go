@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/quarantine"
+	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/protocol/gate"
 )
 
@@ -44,6 +45,8 @@ type Queue struct {
 func Open(ctx context.Context, local *allocator.Allocator, config Config) *Queue {
 	queue := &Queue{config: config, local: local}
 	queue.mappings.lifetime, queue.mappings.logger = ctx, config.Logger
+	queue.flows.table = flowTable{conntrack.ListFlows, conntrack.DeleteListedFlows}
+	queue.flows.logger, queue.flows.failureLog.Interval = config.Logger, time.Hour
 	queue.flows.loadOwners(filepath.Join(config.RuntimeDirectory, "stale-flows"))
 	queue.holders.loadOffsets(filepath.Join(config.RuntimeDirectory, "reserved-holders"))
 	return queue
@@ -52,7 +55,7 @@ func Open(ctx context.Context, local *allocator.Allocator, config Config) *Queue
 // Run does the work that no scan starts, until ctx is done. The kernel can block it for longer.
 func (q *Queue) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	workers.Go(func() { q.flows.runDeletions(ctx, q.local, q.config.Logger) })
+	workers.Go(func() { q.flows.runDeletions(ctx, q.local) })
 	workers.Go(func() { q.runRepairs(ctx) })
 	workers.Wait()
 }
@@ -101,6 +104,9 @@ func (q *Queue) queueFlows(ticket quarantine.Ticket, scan gate.Scan) {
 			q.flows.addOwner(offset, released.ReleasedID)
 			passed = append(passed, offset)
 		}
+	}
+	if len(passed) > 0 {
+		q.flows.requestCheck()
 	}
 	q.holders.updateOffsets(held, passed, q.local)
 }
