@@ -127,11 +127,11 @@ func (p *Pair) activateEnds() (err error) {
 	if err := p.prepareHostIPv6(p.hostEnd.forwardsIPv6); err != nil {
 		return err
 	}
-	hostRequest := newLinkUpRequest(p.hostEnd.index)
-	hostRequest.Payload = rtnetlink.Attributes(hostRequest.Payload).Add(unix.IFLA_IFALIAS, encodeAlias(p.Namespace.Reference))
+	// An alias on an interface that is up raises NETDEV_CHANGE, for which the kernel walks all IPv6 routes.
+	alias := newLinkHeader(p.hostEnd.index, 0).Add(unix.IFLA_IFALIAS, encodeAlias(p.Namespace.Reference))
 	// The host's end goes first, because getLink has made the kernel process its initial loss
 	// of carrier. Processing that for an interface that is up blocks all other ADDs for an RCU grace period.
-	if err := p.host.Send(hostRequest); err != nil {
+	if err := p.host.Send(newRequest("set the alias", unix.RTM_SETLINK, 0, alias), newLinkUpRequest(p.hostEnd.index)); err != nil {
 		return err
 	}
 	if index := p.hostEnd.peerIndex; p.hostEnd.supportsIPv6 {
