@@ -1,8 +1,11 @@
 package daemon
 
 import (
+	"net/netip"
+
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cleanup"
 	"ringlet/internal/runtime/neighbors"
 	"ringlet/internal/runtime/peerport"
@@ -36,4 +39,22 @@ func (i *instance) startKernelUpkeep() {
 
 func (i *instance) reportPortRemovals(overview *api.Overview) {
 	overview.Notices = append(overview.Notices, i.runtimes.cleanup.ListNotices()...)
+}
+
+type pairDeletion struct {
+	Name  string `json:"name"`
+	Index uint32 `json:"index"`
+}
+
+func deletePair(_ *instance, pair pairDeletion) (api.Empty, error) {
+	return api.Empty{}, veth.StartDeletion(pair.Name, pair.Index)
+}
+
+type flowDeletion struct {
+	Endpoints      []netip.AddrPort `json:"endpoints"`
+	NamespaceInode uint64           `json:"netns_inode"`
+}
+
+func (i *instance) queueFlowDeletion(deletion flowDeletion) (api.Empty, error) {
+	return api.Empty{}, i.runtimes.cleanup.QueueUDPEndpoints(deletion.Endpoints, deletion.NamespaceInode)
 }

@@ -87,6 +87,8 @@ func (d *Daemon) addRuntimesRoutes(server *server.Server) {
 	server.AddRoute(fasthttp.MethodPost, spool.InspectionPath, newOperationHandler(d, inspectNamespace))
 	server.AddRoute(fasthttp.MethodPost, spool.SpaceSearchPath, newOperationHandler(d, (*instance).searchForSpace))
 	server.AddRoute(fasthttp.MethodGet, cni.ListenersPath, newOperationHandler(d, (*instance).listListeners))
+	server.AddRoute(fasthttp.MethodPost, cni.PairDeletionPath, newOperationHandler(d, deletePair))
+	server.AddRoute(fasthttp.MethodPost, cni.FlowDeletionPath, newOperationHandler(d, (*instance).queueFlowDeletion))
 	server.AddRoute(fasthttp.MethodGet, gc.CandidatesPath, newOperationHandler(d, (*instance).listGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.ReleasesPath, newOperationHandler(d, (*instance).releaseGCCandidates))
 	server.AddRoute(fasthttp.MethodPost, gc.CollectionPath, newOperationHandler(d, (*instance).collectGarbage))

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -114,7 +117,8 @@ func deleteMatchingFlows(isMatch func(flow rtnetlink.Attributes) bool) error {
 }
 
 func visitFlows(visit func(header []byte, flow rtnetlink.Attributes)) error {
-	if isTableEmpty() {
+	// A dump visits every bucket even of an empty table.
+	if CountFlows() == 0 {
 		return nil
 	}
 	socket, err := openSocket()
@@ -136,10 +140,17 @@ func openSocket() (rtnetlink.Socket, error) {
 	return socket, nil
 }
 
-// isTableEmpty saves a dump, which visits every bucket even of an empty table.
-func isTableEmpty() bool {
-	count, err := os.ReadFile(countPath)
-	return errors.Is(err, os.ErrNotExist) || string(count) == "0\n"
+// CountFlows returns the number of entries, or math.MaxInt if that is unknown.
+func CountFlows() int {
+	text, err := os.ReadFile(countPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0
+	}
+	count, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		return math.MaxInt
+	}
+	return count
 }
 
 func getSource(tuple rtnetlink.Attributes) netip.Addr {

@@ -12,13 +12,14 @@ import (
 
 // Constants of linux/netfilter/nfnetlink_conntrack.h.
 const (
-	ipv4DestinationAttribute, ipv6DestinationAttribute                        = 2, 4
-	tupleProtocolAttribute, protocolNumberAttribute, destinationPortAttribute = 2, 1, 3
+	ipv4DestinationAttribute, ipv6DestinationAttribute = 2, 4
+	tupleProtocolAttribute, protocolNumberAttribute    = 2, 1
+	sourcePortAttribute, destinationPortAttribute      = 2, 3
 )
 
-// DeleteUDPFlows deletes the UDP flows that were sent to one of endpoints.
+// DeleteUDPFlows deletes the UDP flows that were sent to one of endpoints, except those for which isCurrent is true.
 // An unspecified address stands for every address of the host in its family.
-func DeleteUDPFlows(endpoints []netip.AddrPort) error {
+func DeleteUDPFlows(endpoints []netip.AddrPort, isCurrent func(destination, translation netip.AddrPort) bool) error {
 	if len(endpoints) == 0 {
 		return nil
 	}
@@ -43,14 +44,26 @@ func DeleteUDPFlows(endpoints []netip.AddrPort) error {
 		if !address.IsValid() {
 			address, wildcard = addresses.FindAddress(ipv6DestinationAttribute), netip.IPv6Unspecified()
 		}
-		if !isSelected[netip.AddrPortFrom(wildcard, port)] {
-			return isSelected[netip.AddrPortFrom(address, port)]
+		destination := netip.AddrPortFrom(address, port)
+		isWildcard := isSelected[netip.AddrPortFrom(wildcard, port)]
+		if (!isWildcard && !isSelected[destination]) || isCurrent(destination, getReplySource(flow)) {
+			return false
+		} else if !isWildcard {
+			return true
 		}
 		if _, isKnown := isLocal[address]; !isKnown {
 			isLocal[address] = isLocalAddress(routes, address)
 		}
 		return isLocal[address]
 	})
+}
+
+// getReplySource returns the destination of a UDP flow after its translation.
+func getReplySource(flow rtnetlink.Attributes) netip.AddrPort {
+	tuple := flow.Find(replyTupleAttribute)
+	var port [2]byte
+	copy(port[:], tuple.Find(tupleProtocolAttribute).Find(sourcePortAttribute))
+	return netip.AddrPortFrom(getSource(tuple), binary.BigEndian.Uint16(port[:]))
 }
 
 func isLocalAddress(routes rtnetlink.Socket, address netip.Addr) (isLocal bool) {

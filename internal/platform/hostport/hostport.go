@@ -12,8 +12,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"ringlet/internal/platform/conntrack"
 )
 
 // Mapping translates the destination of the connections to one port of the host.
@@ -61,13 +59,14 @@ type Owner struct {
 }
 
 // SetMappings atomically replaces the owner's mappings. They take precedence over the earlier ones of other owners.
-func (o Owner) SetMappings(mappings []Mapping) error {
+// The caller must pass udpEndpoints to DeleteStaleUDPFlows.
+func (o Owner) SetMappings(mappings []Mapping) (udpEndpoints []netip.AddrPort, _ error) {
 	// A first ADD need not list the rules.
 	mayHaveRules := o.HasRecord() || len(mappings) == 0
 	changed := slices.Concat(o.readRecord().mappings, mappings)
 	// The record goes first, so that Repair does not restore the rules that this call deletes.
 	if err := o.removeRecord(); err != nil {
-		return err
+		return nil, err
 	}
 	err := runTransaction(func(change *transaction) error {
 		if mayHaveRules {
@@ -87,12 +86,11 @@ func (o Owner) SetMappings(mappings []Mapping) error {
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("change the port mappings in the nftables table %s: %w", tableName, err)
+		return nil, fmt.Errorf("change the port mappings in the nftables table %s: %w", tableName, err)
 	}
 	// A full runtime directory must not fail a start. Only Repair needs the record.
 	_ = o.writeRecord(mappings)
-	deleteUDPFlows(changed)
-	return nil
+	return selectUDPEndpoints(changed), nil
 }
 
 // CheckMappings fails unless the kernel has the rules of mappings.
@@ -164,7 +162,7 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 		return err
 	})
 	if err == nil {
-		deleteUDPFlows(changed)
+		DeleteStaleUDPFlows(selectUDPEndpoints(changed))
 	}
 	return err
 }
@@ -193,17 +191,4 @@ func IsInterfaceGone(name string) bool {
 	defer unix.Close(descriptor)
 	err = unix.IoctlIfreq(descriptor, unix.SIOCGIFFLAGS, request)
 	return errors.Is(err, unix.ENODEV) || (err == nil && request.Uint16()&unix.IFF_UP == 0)
-}
-
-// deleteUDPFlows makes the clients of mappings traverse the rules again. A UDP flow otherwise keeps its
-// translation, or the lack of one, for as long as its client sends.
-func deleteUDPFlows(mappings []Mapping) {
-	var endpoints []netip.AddrPort
-	for _, mapping := range mappings {
-		if mapping.Protocol == "udp" {
-			endpoints = append(endpoints, mapping.Host)
-		}
-	}
-	// A failure, as on a kernel without ctnetlink, would fail every retry too.
-	_ = conntrack.DeleteUDPFlows(endpoints)
 }

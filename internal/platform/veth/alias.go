@@ -39,9 +39,15 @@ func (p *Pair) FindNamespace() (netns.Reference, error) {
 	hostEnd, err := getLink(p.host, 0, p.HostName)
 	if errors.Is(err, unix.ENODEV) {
 		return netns.Reference{}, nil
+	} else if err != nil {
+		return netns.Reference{}, err
 	}
-	if recorded := decodeAlias(hostEnd.alias); err != nil || recorded.Inode != 0 || p.Namespace == nil {
-		return recorded, err
+	return p.findPeerNamespace(hostEnd)
+}
+
+func (p *Pair) findPeerNamespace(hostEnd link) (netns.Reference, error) {
+	if recorded := decodeAlias(hostEnd.alias); recorded.Inode != 0 || p.Namespace == nil {
+		return recorded, nil
 	}
 	containerEnd, err := getLink(p.Namespace.Socket, hostEnd.peerIndex, "")
 	if errors.Is(err, unix.ENODEV) || (err == nil && containerEnd.peerIndex != hostEnd.index) {

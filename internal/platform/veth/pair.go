@@ -161,37 +161,6 @@ const (
 	MaxMTU = 65535
 )
 
-// Delete removes the pair, whichever namespace has its other end, and reports whether it existed.
-func (p *Pair) Delete() (hasExisted bool, _ error) {
-	p.hostEnd = link{}
-	return deleteLink(p.host, p.HostName)
-}
-
-func deleteLink(socket rtnetlink.Socket, name string) (hasExisted bool, _ error) {
-	err := socket.Send(newRequest("delete the interface "+name, unix.RTM_DELLINK, 0, newLinkHeader(0, 0).AddString(unix.IFLA_IFNAME, name)))
-	if errors.Is(err, unix.ENODEV) {
-		return false, nil
-	}
-	return true, err
-}
-
-// Detach undoes Create and Configure, and reports whether the pair existed. It
-// leaves a pair that leads to another namespace than a visible Namespace.
-func (p *Pair) Detach() (hasExisted bool, _ error) {
-	if p.Namespace == nil {
-		return p.Delete()
-	}
-	if attached, err := p.FindNamespace(); err != nil || attached.Inode != p.Namespace.Inode {
-		return false, err
-	}
-	if hostEnd, err := getLink(p.host, 0, p.HostName); err == nil {
-		if err := p.deleteSourceRules(hostEnd.peerIndex); err != nil {
-			return true, err
-		}
-	}
-	return p.Delete()
-}
-
 // FindContainerMAC returns the MAC address of the container's interface, if it exists, whichever plugin made it.
 func (p *Pair) FindContainerMAC() (_ MAC, exists bool) {
 	if p.Namespace == nil {

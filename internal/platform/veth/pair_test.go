@@ -46,7 +46,7 @@ func (f fixture) attachPair(addresses []netip.Addr, routes ...Route) {
 }
 
 func (f fixture) detachPair() bool {
-	hasExisted, err := f.Detach()
+	hasExisted, err := f.Detach(nil)
 	require.NoError(f.t, err)
 	require.False(f.t, f.IsCreated())
 	return hasExisted

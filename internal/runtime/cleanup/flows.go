@@ -120,12 +120,7 @@ func (f *staleFlows) loadOwners(directory string) {
 	f.requestCheck()
 }
 
-func (f *staleFlows) requestCheck() {
-	select {
-	case f.wakeups <- struct{}{}:
-	default:
-	}
-}
+func (f *staleFlows) requestCheck() { sendWakeup(f.wakeups) }
 
 // AwaitFlowDeletion returns once the address of allocation has no flows of another ID, or at deadline.
 func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time.Time) {

@@ -36,6 +36,7 @@ type Queue struct {
 	local    *allocator.Allocator
 	mappings staleMappings
 	flows    staleFlows
+	ports    changedPorts
 	holders  reservedHolders
 	// restoredAt is the loop time of the first scan. The addresses that were gated until then come from the log.
 	restoredAt time.Duration
@@ -45,6 +46,7 @@ type Queue struct {
 func Open(ctx context.Context, local *allocator.Allocator, config Config) *Queue {
 	queue := &Queue{config: config, local: local}
 	queue.mappings.lifetime, queue.mappings.logger = ctx, config.Logger
+	queue.ports.wakeups = make(chan struct{}, 1)
 	queue.flows.table = flowTable{conntrack.ListFlows, conntrack.DeleteListedFlows}
 	queue.flows.logger, queue.flows.failureLog.Interval = config.Logger, time.Hour
 	queue.flows.loadOwners(filepath.Join(config.RuntimeDirectory, "stale-flows"))
@@ -56,6 +58,7 @@ func Open(ctx context.Context, local *allocator.Allocator, config Config) *Queue
 func (q *Queue) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { q.flows.runDeletions(ctx, q.local) })
+	workers.Go(func() { q.ports.runDeletions(ctx) })
 	workers.Go(func() { q.runRepairs(ctx) })
 	workers.Wait()
 }

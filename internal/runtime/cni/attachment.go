@@ -15,6 +15,10 @@ const (
 	IDPrefix = "cni/"
 	// ListenersPath is the API path at which a GET returns the daemon's TCP "listeners".
 	ListenersPath = "/v1/cni/listeners"
+	// PairDeletionPath is the API path at which a POST deletes the veth pair whose host end has "name" and "index".
+	PairDeletionPath = "/v1/cni/pair-deletions"
+	// FlowDeletionPath is the API path at which a POST starts the deletion of the stale UDP flows to "endpoints".
+	FlowDeletionPath = "/v1/cni/flow-deletions"
 	// maxNameBytes limits a network name and a container ID.
 	maxNameBytes = 240
 	// maxInterfaceBytes is the kernel's limit on an interface name.

@@ -137,7 +137,7 @@ func (d vethDriver) publishPorts(pair *veth.Pair, ports []publishedPort, address
 			return err
 		}
 	}
-	return owner.SetMappings(mappings)
+	return d.setMappings(owner, mappings)
 }
 
 // checkPublishedPorts accepts the mappings of portmap, which served a container that another release or plugin attached.

@@ -49,7 +49,7 @@ func (d vethDriver) attachContainer(request *addRequest, result *fastjson.Value)
 	return d.runAllocation(request, func() error {
 		err := d.connectPair(pair, mtu, request, result)
 		if err != nil && pair.IsCreated() && len(request.attached) == 0 {
-			_, detachErr := pair.Detach()
+			_, detachErr := pair.Detach(nil)
 			return errors.Join(err, detachErr)
 		}
 		return err
@@ -127,7 +127,7 @@ func (d vethDriver) connectPair(pair *veth.Pair, mtu uint32, request *addRequest
 
 // restorePair gives a running container its addresses again, and a default route if it has none.
 func restorePair(pair *veth.Pair, mtu uint32, addresses []netip.Addr) error {
-	if _, err := pair.Detach(); err != nil {
+	if _, err := pair.Detach(nil); err != nil {
 		return err
 	}
 	if err := pair.Create(mtu); err != nil {
@@ -180,7 +180,7 @@ func ensurePair(pair *veth.Pair, mtu uint32) error {
 	if err := pair.Create(mtu); !errors.Is(err, unix.EEXIST) {
 		return err
 	}
-	hasExisted, err := pair.Detach()
+	hasExisted, err := pair.Detach(nil)
 	if err == nil && !hasExisted {
 		_, err = pair.Delete()
 	}

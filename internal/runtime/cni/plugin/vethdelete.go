@@ -41,11 +41,11 @@ func (d vethDriver) detachContainer(entry spool.Entry) (bool, error) {
 func (d vethDriver) deletePair(pair *veth.Pair, mayHaveMappings bool) (hasExisted bool, err error) {
 	owner := d.getMappingOwner(pair)
 	if mayHaveMappings || owner.HasRecord() {
-		if err := owner.SetMappings(nil); err != nil {
+		if err := d.setMappings(owner, nil); err != nil {
 			return false, err
 		}
 	}
-	return pair.Detach()
+	return pair.Detach(d.delegatePairDeletion)
 }
 
 // detachByAllocation handles a DEL for which no pair shows the attachment's namespace: the

@@ -34,7 +34,7 @@ func CreatePair(path string, addressTexts []string) error {
 func DeletePair(path string) error {
 	pair, err := veth.Open(path, path, "eth0")
 	if err == nil {
-		_, err = pair.Detach()
+		_, err = pair.Detach(nil)
 		pair.Close()
 	}
 	return err
