@@ -16,8 +16,7 @@ type LinkID uint64
 const (
 	// MaxFrameBytes limits one frame.
 	MaxFrameBytes = 4 << 20
-	// DialTimeout is when a dial fails if the network drops its packets. A dial
-	// to a machine without a running daemon fails after one round trip.
+	// DialTimeout is the usual timeout of a dial.
 	DialTimeout = time.Second
 	// HeartbeatInterval is how often the transport writes to an idle link.
 	HeartbeatInterval = 2 * time.Second
@@ -38,8 +37,9 @@ const (
 // links itself, so the protocol needs no periodic traffic.
 type Transport interface {
 	// Dial starts a connection to endpoint (HOST:PORT). The LinkHandler later
-	// receives HandleLinkUp or HandleLinkDown for the result.
-	Dial(endpoint string) LinkID
+	// receives HandleLinkUp or HandleLinkDown for the result. The dial fails after timeout
+	// if no machine answers, and after one round trip if the machine runs no daemon.
+	Dial(endpoint string, timeout time.Duration) LinkID
 	// Send queues frame, which must not be modified afterwards. The frame leaves
 	// once the log is durable up to the sequence number barrier. A link whose
 	// queue overflows or whose barrier cannot be synced fails. A stalled log
@@ -62,9 +62,9 @@ type LinkHandler interface {
 // DialHandler is a LinkHandler that also follows the progress of its dials, and the pauses of its process.
 type DialHandler interface {
 	LinkHandler
-	// HandleDialAccepted reports that the peer's machine has accepted a dial and
-	// the handshake has begun. A later delay or failure is then a sign of an
-	// overloaded or paused process, not of a cut.
+	// HandleDialAccepted reports that the peer's machine has accepted a dial. The handshake
+	// begins after the call, so closing the link in it costs neither host a handshake. A
+	// later delay or failure is a sign of an overloaded or paused process, not of a cut.
 	HandleDialAccepted(link LinkID)
 	// HandleLocalPause reports that this process has sent no heartbeat for duration, at least
 	// MinPauseDuration, because it did not run. It precedes the link events after the pause.

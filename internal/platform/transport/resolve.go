@@ -60,10 +60,10 @@ func resolveEndpoint(ctx context.Context, dialer net.Dialer, endpoint string) ([
 }
 
 // dialEndpoint connects to any address of endpoint. The time for DNS does not
-// count against env.DialTimeout, and a dead address costs only attemptDelay.
-func dialEndpoint(ctx context.Context, dialer net.Dialer, endpoint string) (net.Conn, error) {
+// count against timeout, and a dead address costs only attemptDelay.
+func dialEndpoint(ctx context.Context, dialer net.Dialer, endpoint string, timeout time.Duration) (net.Conn, error) {
 	if _, err := netip.ParseAddrPort(endpoint); err == nil {
-		return dialSocket(ctx, dialer, endpoint)
+		return dialSocket(ctx, dialer, endpoint, timeout)
 	}
 	addresses, err := resolveEndpoint(ctx, dialer, endpoint)
 	if err != nil {
@@ -83,7 +83,7 @@ func dialEndpoint(ctx context.Context, dialer net.Dialer, endpoint string) (net.
 			var result attempt
 			select {
 			case <-time.After(attemptDelay * time.Duration(index)):
-				result.socket, result.err = dialSocket(ctx, dialer, address)
+				result.socket, result.err = dialSocket(ctx, dialer, address, timeout)
 			case <-ctx.Done():
 				result.err = context.Cause(ctx)
 			}

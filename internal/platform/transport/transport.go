@@ -127,22 +127,31 @@ func (t *Transport) SetKeys(keys clusterkey.Keyring) error {
 }
 
 // Dial implements env.Transport.
-func (t *Transport) Dial(endpoint string) env.LinkID {
+func (t *Transport) Dial(endpoint string, timeout time.Duration) env.LinkID {
 	label := ""
 	if t.config.FormatDialerLabel != nil {
 		label = t.config.FormatDialerLabel()
 	}
 	return t.startLink(func(outbound *link) error {
 		outbound.dialerLabel = label
-		socket, err := dialEndpoint(outbound.lifetime, t.dialer, endpoint)
+		socket, err := dialEndpoint(outbound.lifetime, t.dialer, endpoint, timeout)
 		if err != nil {
 			return err
 		}
+		reported := make(chan struct{})
 		outbound.postEvent(false, func() {
 			if outbound.acceptsEvents() {
 				t.handler.HandleDialAccepted(outbound.id)
 			}
+			close(reported)
 		})
+		select {
+		case <-reported:
+		case <-outbound.lifetime.Done():
+		}
+		if err := context.Cause(outbound.lifetime); err != nil {
+			return errors.Join(err, socket.Close())
+		}
 		return outbound.serveSocket(socket, false, func(error) {})
 	}).id
 }

@@ -38,6 +38,7 @@ type testHost struct {
 	callbacks, bulkCallbacks chan func()
 	events                   []linkEvent
 	lastAccepted             env.LinkID
+	closesAcceptedDials      bool
 }
 
 func (h *testHost) Post(callback func()) { h.callbacks <- callback }
@@ -46,7 +47,12 @@ func (h *testHost) PostBulk(callback func()) { h.bulkCallbacks <- callback }
 
 func (h *testHost) IsBulkFrame(frame []byte) bool { return string(frame) == "push" }
 
-func (h *testHost) HandleDialAccepted(link env.LinkID) { h.lastAccepted = link }
+func (h *testHost) HandleDialAccepted(link env.LinkID) {
+	h.lastAccepted = link
+	if h.closesAcceptedDials {
+		h.Close(link)
+	}
+}
 
 func (h *testHost) HandleLocalPause(duration time.Duration) {
 	h.events = append(h.events, linkEvent{pause: duration})
@@ -93,7 +99,7 @@ func skipSync(uint64) error { return nil }
 
 func connectHosts(t *testing.T, client, server *testHost) (outbound, inbound env.LinkID) {
 	t.Helper()
-	outbound = client.Dial(server.Address().String())
+	outbound = client.Dial(server.Address().String(), env.DialTimeout)
 	require.Equal(t, linkEvent{link: outbound, isUp: true}, client.receiveEvent())
 	require.Equal(t, outbound, client.lastAccepted)
 	event := server.receiveEvent()
@@ -238,7 +244,7 @@ func TestBatchWaitsForTheHighestBarrierOfItsFrames(t *testing.T) {
 func TestEitherEndRefusesAnUnknownKey(t *testing.T) {
 	for _, clientKeys := range []clusterkey.Keyring{{newKey}, {newKey, oldKey}} {
 		client, server := startHost(t, "127.0.0.1", skipSync, clientKeys...), startHost(t, "127.0.0.1", skipSync, oldKey)
-		client.Dial(server.Address().String())
+		client.Dial(server.Address().String(), env.DialTimeout)
 		event := client.receiveEvent()
 		if len(clientKeys) == 2 {
 			event = client.receiveEvent() // The client accepts the server before it is refused.
@@ -321,4 +327,22 @@ func TestPauseIsReportedOnceBeforeTheFramesAfterIt(t *testing.T) {
 	require.GreaterOrEqual(t, server.receiveEvent().pause, time.Minute)
 	require.Equal(t, "first", string(server.receiveEvent().frame))
 	require.Equal(t, "second", string(server.receiveEvent().frame))
+}
+
+func TestDialThatIsClosedOnAcceptanceSendsNoHandshake(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.3:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	client := startHost(t, "127.0.0.2", skipSync, oldKey)
+	client.closesAcceptedDials = true
+	client.Dial(listener.Addr().String(), env.DialTimeout)
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	defer socket.Close()
+	reportAcceptance := <-client.callbacks
+	time.Sleep(50 * time.Millisecond)
+	reportAcceptance()
+	received, err := io.ReadAll(socket)
+	require.NoError(t, err)
+	require.Empty(t, received)
 }

@@ -46,7 +46,7 @@ type link struct {
 
 	// The stages of a link, in order. Only a dial has the first.
 	isAccepted, isUp, isEstablished, isClosed bool
-	openedAt, establishedAt                   time.Duration
+	openedAt, acceptedAt, establishedAt       time.Duration
 	// wasPaused means that this process was paused while the link was open.
 	wasPaused bool
 	// receivedAt is when the last frame arrived.
@@ -101,6 +101,7 @@ type linkTable struct {
 	// standing holds the established standing links, newest first: a peer that dials again has lost its earlier link.
 	standing []*link
 	expiry   *env.Task
+	dialTimeouts
 }
 
 func (t *linkTable) findGossipLink(node hostid.Node) *link { return findLink(t.gossip, node) }
@@ -137,9 +138,10 @@ func compareLinkIDs(a, b *link) int { return cmp.Compare(a.id, b.id) }
 // dialLink connects to endpoint, where it expects node, or any host if node is 0.
 func (t *linkTable) dialLink(endpoint string, node hostid.Node, reason purpose, handleResult func(*hello, error)) *link {
 	t.countEvent("overlay.dials")
-	id := t.transport.Dial(endpoint)
+	id := t.transport.Dial(endpoint, t.selectDialTimeout(endpoint))
 	dialed := &link{id: id, dialID: id, purpose: reason, endpoint: endpoint, peer: messaging.Peer{Node: node}}
 	dialed.handleDialResult = func(reply *hello, err error) {
+		t.recordDialTimeout(dialed)
 		if node != 0 && errors.Is(err, env.ErrUnknownKey) {
 			t.problems.recordProblem(endpoint, memberKeyError{err})
 		}
@@ -183,7 +185,8 @@ func (t *linkTable) sendFrame(l *link, frame []byte) {
 // HandleDialAccepted implements env.DialHandler.
 func (t *linkTable) HandleDialAccepted(id env.LinkID) {
 	if l := t.byID[id]; l != nil {
-		l.isAccepted = true
+		l.isAccepted, l.acceptedAt = true, t.environment.Now()
+		t.recordRoundTrip(l)
 	}
 }
 

@@ -106,3 +106,20 @@ func TestOtherHostsLinkTheSitesIfOnlyTheGatewaysCannot(t *testing.T) {
 		require.Equal(t, original, f.listEdges())
 	}
 }
+
+func TestSitesWithALongRoundTripReconnect(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{1100 * time.Millisecond, 2 * time.Second} {
+		f := startCluster(t, 1, smallCIDR, 3, 3)
+		f.network.Path("a", "b").Delay, f.network.Path("b", "a").Delay = roundTrip/2, roundTrip/2
+		f.partitionHosts(f.listSite("b"))
+		f.writeRecords(f.hosts[3], 1)
+		f.runFor(2 * settleTime)
+		f.healNetwork()
+		f.runUntil(20*time.Second, "convergence after healing", f.isConverged)
+
+		joiner := f.addHost("b")
+		f.startHosts(joiner)
+		f.runUntil(30*time.Second, "the joiner has the state", f.isConverged)
+	}
+}

@@ -71,6 +71,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	}
 	o.links = &linkTable{localHost: o.localHost, transport: transport, problems: o.problems, events: o, byID: make(map[env.LinkID]*link)}
 	o.links.expiry = env.NewTask(environment, o.links.expireLinks)
+	o.links.dialTimeouts = newDialTimeouts(environment)
 	o.DialHandler = o.links
 	o.observers.unreachable = expiringCache[hostid.Node, bool]{clock: environment, lifetime: messaging.UnreachableRetention, capacity: cacheCapacity}
 	o.resumeTask = env.NewTask(environment, o.continueResume)

@@ -66,7 +66,7 @@ func newScriptedPeerWithoutCluster(t testing.TB) *scriptedPeer {
 	return p
 }
 
-func (p *scriptedPeer) Dial(string) env.LinkID {
+func (p *scriptedPeer) Dial(string, time.Duration) env.LinkID {
 	p.lastID++
 	return p.lastID
 }

@@ -22,14 +22,16 @@ const (
 	handshakeCost = time.Millisecond
 )
 
-// Traffic counts what was sent. It excludes heartbeats and TLS handshakes.
+// Traffic counts what was sent. Frames and Bytes exclude heartbeats and TLS handshakes.
 type Traffic struct {
 	Frames, Bytes, Dials uint64
+	// Handshakes counts the dials whose handshake the other host has computed.
+	Handshakes uint64
 }
 
 // Subtract returns the traffic since the reading earlier.
 func (t Traffic) Subtract(earlier Traffic) Traffic {
-	return Traffic{t.Frames - earlier.Frames, t.Bytes - earlier.Bytes, t.Dials - earlier.Dials}
+	return Traffic{t.Frames - earlier.Frames, t.Bytes - earlier.Bytes, t.Dials - earlier.Dials, t.Handshakes - earlier.Handshakes}
 }
 
 // Path is one direction between two sites, or the inside of one site.
@@ -78,6 +80,8 @@ type Network struct {
 	siteIndexes               map[string]int
 	paths                     [][]*Path
 	isBlocked                 func(from, to *Machine) bool
+	// depots has an entry for each site index, which is nil unless the site is a depot.
+	depots []*depot
 }
 
 // New returns a network with default one-way delays inside and between sites.
@@ -109,7 +113,7 @@ func (n *Network) internSite(site string) int {
 	}
 	index = len(n.paths)
 	n.siteIndexes[site] = index
-	n.paths = append(n.paths, nil)
+	n.paths, n.depots = append(n.paths, nil), append(n.depots, nil)
 	for from := range n.paths {
 		for to := len(n.paths[from]); to <= index; to++ {
 			delay := n.interSiteDelay
@@ -149,7 +153,7 @@ func (n *Network) UpdateLinks() {
 }
 
 func (n *Network) canDeliver(from, to *Machine) bool {
-	return from.isPowered && to.isPowered && (n.isBlocked == nil || from == to || !n.isBlocked(from, to))
+	return from.isPowered && to.isPowered && n.HasRoute(from, to) && (n.isBlocked == nil || from == to || !n.isBlocked(from, to))
 }
 
 func (n *Network) canExchange(first, second *Machine) bool {
@@ -170,6 +174,7 @@ func (n *Network) countTraffic(from, to *Machine, added Traffic) {
 		total.Frames += added.Frames
 		total.Bytes += added.Bytes
 		total.Dials += added.Dials
+		total.Handshakes += added.Handshakes
 	}
 }
 

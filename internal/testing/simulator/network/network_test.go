@@ -55,7 +55,7 @@ func newConnectedPair(t *testing.T) *fixture {
 		return p
 	}
 	f.client, f.server = startProcess("client"), startProcess("server")
-	link := f.client.Dial("server")
+	link := f.client.Dial("server", env.DialTimeout)
 	f.runFor(time.Second)
 	require.Equal(t, link, f.client.link)
 	require.True(t, f.client.isAccepted)
@@ -136,7 +136,7 @@ func TestCrashResetsLinksButPowerLossIsSilent(t *testing.T) {
 		f.runFor(env.HeartbeatInterval + env.AcknowledgementTimeout)
 		require.ErrorIs(t, f.client.cause, expectedCauses[0])
 		f.client.cause = nil
-		f.client.Dial("server")
+		f.client.Dial("server", env.DialTimeout)
 		f.runFor(env.DialTimeout)
 		require.ErrorIs(t, f.client.cause, expectedCauses[1])
 	}

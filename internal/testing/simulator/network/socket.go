@@ -116,7 +116,7 @@ func (s *socket) transmitPacket(outgoing packet) {
 		return
 	}
 	now := network.scheduler.Now()
-	s.lastArrival = max(s.lastArrival, now+network.drawDelay(from, to))
+	s.lastArrival = max(s.lastArrival, network.queueOnDepotLink(from, to, outgoing)+network.drawDelay(from, to))
 	s.peer.incoming = append(s.peer.incoming, outgoing)
 	s.peer.transport.loop.PostAfter(s.lastArrival-now, s.peer.receiveCallback)
 }
@@ -127,9 +127,13 @@ func (s *socket) receivePacket() {
 	}
 	received, handler := s.incoming[0], s.transport.Handler
 	s.incoming = slices.Delete(s.incoming, 0, 1)
+	if received.kind == clientHello && s.peer.isTerminated {
+		return
+	}
 	s.chargeCPU(received)
 	switch received.kind {
 	case clientHello:
+		s.transport.network.countTraffic(s.peer.transport.machine, s.transport.machine, Traffic{Handshakes: 1})
 		s.transmitPacket(packet{kind: serverFinished})
 	case serverFinished:
 		s.transmitPacket(packet{kind: clientFinished})

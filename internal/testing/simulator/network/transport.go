@@ -20,6 +20,9 @@ var (
 	ErrFrameSize = errors.New("a frame exceeds env.MaxFrameBytes")
 )
 
+// synRetransmissionDelay is the initial retransmission timeout of TCP.
+const synRetransmissionDelay = time.Second
+
 // Transport is the env.Transport of one process.
 type Transport struct {
 	// Handler must be set before the first event.
@@ -57,19 +60,33 @@ func (t *Transport) Shutdown() {
 }
 
 // Dial starts a connection, which takes two round trips: TCP, then TLS 1.3.
-func (t *Transport) Dial(endpoint string) env.LinkID {
+func (t *Transport) Dial(endpoint string, timeout time.Duration) env.LinkID {
 	local, target := t.openSocket(), t.network.byEndpoint[endpoint]
 	if target != nil {
 		t.network.countTraffic(t.machine, target, Traffic{Dials: 1})
 	}
+	t.connectSocket(local, target, timeout)
+	return local.id
+}
+
+// connectSocket sends a SYN to target, which may be nil, and repeats it until timeout.
+func (t *Transport) connectSocket(local *socket, target *Machine, timeout time.Duration) {
 	if target == nil || !t.network.canExchange(t.machine, target) {
-		local.failWithin(env.DialTimeout, ErrTimeout)
-		return local.id
+		if timeout <= synRetransmissionDelay {
+			local.failWithin(timeout, ErrTimeout)
+			return
+		}
+		t.loop.PostAfter(synRetransmissionDelay, func() {
+			if !local.isTerminated {
+				t.connectSocket(local, target, timeout-synRetransmissionDelay)
+			}
+		})
+		return
 	}
 	roundTrip := t.network.drawDelay(t.machine, target) + t.network.drawDelay(target, t.machine)
 	switch {
-	case roundTrip > env.DialTimeout:
-		local.failWithin(env.DialTimeout, ErrTimeout)
+	case roundTrip > timeout:
+		local.failWithin(timeout, ErrTimeout)
 	case target.transport == nil:
 		local.failWithin(roundTrip, ErrRefused)
 	case target.Key != t.machine.Key:
@@ -86,7 +103,6 @@ func (t *Transport) Dial(endpoint string) env.LinkID {
 			}
 		})
 	}
-	return local.id
 }
 
 // Send queues frame until the log is durable up to barrier.

@@ -1,0 +1,52 @@
+package overlay
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+)
+
+// A short timeout finds a cut soon, but a path with a long round trip looks like one.
+// So some of the redials of a silent endpoint wait longer.
+const (
+	// longDialTimeout exceeds any round trip with which a handshake ends within handshakeTimeout.
+	longDialTimeout = 2500 * time.Millisecond
+	// longDialPeriod is the number of timeouts in a row after which a long one recurs.
+	longDialPeriod = 4
+	// dialTimeoutLifetime is how long a dial affects the next one to its endpoint.
+	dialTimeoutLifetime = time.Minute
+)
+
+// dialTimeouts is the part of the linkTable that selects the timeout of each dial.
+type dialTimeouts struct {
+	// timeoutCounts holds the number of dials in a row to an endpoint that have timed out.
+	timeoutCounts expiringCache[string, int]
+}
+
+func newDialTimeouts(clock env.Loop) dialTimeouts {
+	return dialTimeouts{expiringCache[string, int]{clock: clock, lifetime: dialTimeoutLifetime, capacity: cacheCapacity}}
+}
+
+func (d *dialTimeouts) selectDialTimeout(endpoint string) time.Duration {
+	if count, _ := d.timeoutCounts.getEntry(endpoint); count%longDialPeriod == 1 {
+		return longDialTimeout
+	}
+	return env.DialTimeout
+}
+
+// recordDialTimeout runs when a dial has ended in any way.
+func (d *dialTimeouts) recordDialTimeout(dial *link) {
+	if !dial.isAccepted && d.timeoutCounts.clock.Now()-dial.openedAt >= env.DialTimeout {
+		count, _ := d.timeoutCounts.getEntry(dial.endpoint)
+		d.timeoutCounts.putEntry(dial.endpoint, count+1)
+	}
+}
+
+// recordRoundTrip gives the next dial the long timeout if the accepted dial needed it.
+func (d *dialTimeouts) recordRoundTrip(dial *link) {
+	if dial.acceptedAt-dial.openedAt >= env.DialTimeout {
+		d.timeoutCounts.putEntry(dial.endpoint, 1)
+	} else {
+		d.timeoutCounts.removeKey(dial.endpoint)
+	}
+}
