@@ -11,6 +11,8 @@ import (
 // Request asks for an address for ID. The zero value of the other fields makes it an ordinary request for any address.
 type Request struct {
 	ID string
+	// Pool is the only pool whose addresses the request accepts.
+	Pool string
 
 	// IsClaim makes it a named request, for the address at Offset.
 	IsClaim bool
@@ -19,6 +21,8 @@ type Request struct {
 	IsStatic bool
 	// IsConfigured means that the interface that has the address at Offset, or may hide it, is the one of ID.
 	IsConfigured bool
+	// SkipsPoolCheck is for a named request that only moves the address to this host.
+	SkipsPoolCheck bool
 
 	// Allowed, if not nil, limits an ordinary request.
 	Allowed *block.Set
@@ -41,8 +45,11 @@ func (a *Allocator) Allocate(request Request) (Allocation, error) {
 		if err != nil {
 			return Allocation{}, err
 		}
-		allocation = a.createAllocation(request.ID, offset)
+		allocation = a.createAllocation(request, offset)
 	} else {
+		if err := a.matchPool(allocation, request); err != nil {
+			return Allocation{}, err
+		}
 		a.markRequested(allocation)
 	}
 	if request.IsStatic && a.holds.IsOwned(allocation.Offset) && !a.holds.HasHold(hold.Pinned, allocation.Offset) {
@@ -65,11 +72,15 @@ func (a *Allocator) selectOffset(request Request) (block.Offset, error) {
 	case a.quarantined.AwaitsFirstScan():
 		return 0, errUnscanned
 	}
-	if offset, isFound, err := a.selectFormerOrFree(request); isFound || err != nil {
+	if err := a.checkPool(request.Pool); err != nil {
+		return 0, err
+	}
+	pool := a.getPool(request.Pool)
+	if offset, isFound, err := a.selectFormerOrFree(request, pool); isFound || err != nil {
 		return offset, err
 	}
 	if request.Allowed == nil {
-		a.quarantined.RequestScanForShortage()
+		a.quarantined.RequestScanForShortage(pool.index)
 	} else if a.holds.GetHeld(hold.Quarantined).Intersects(&request.Allowed.Bitmap) {
 		return 0, errOnlyQuarantined
 	}
@@ -80,8 +91,11 @@ func (a *Allocator) selectOffset(request Request) (block.Offset, error) {
 func (a *Allocator) checkClaim(request Request) error {
 	named := hold.NamedRequest{IsStatic: request.IsStatic, IsConfigured: request.IsConfigured}
 	reason, isRefused := a.holds.FindRefusal(request.Offset, named)
-	existing := a.byID[request.ID]
+	existing, poolErr := a.byID[request.ID], a.checkNamedPool(request)
 	switch {
+	// A closed host may not have the cluster's plan yet.
+	case poolErr != nil && a.mode != Closed:
+		return poolErr
 	// The other holds are the owner's business, and the caller obtains the address from it after ErrNotOwned.
 	case isRefused && reason.GetRule().Named != hold.NamedIfConfigured:
 		return a.explainHold(reason, request.Offset)
@@ -100,16 +114,21 @@ func (a *Allocator) checkClaim(request Request) error {
 	}
 }
 
-func (a *Allocator) createAllocation(id string, offset block.Offset) *Allocation {
+func (a *Allocator) createAllocation(request Request, offset block.Offset) *Allocation {
+	id := request.ID
 	if a.byID[id] != nil || a.byOffset[offset] != nil || !a.holds.IsOwned(offset) {
 		panic(fmt.Sprintf("allocator: ID %q has an allocation, or offset %d is allocated or not owned", id, offset))
 	}
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
 	allocation := a.applyAssign(id, offset)
+	if request.Pool != block.DefaultPool {
+		a.recordPool(allocation, request.Pool)
+	}
 	a.recordEvent(allocation, Allocated)
 	a.createdCount++
+	a.getPool(request.Pool).createdCount++
 	a.quarantined.RequestScanIfNeeded()
-	a.checkWatch()
+	a.checkWatches()
 	return allocation
 }
 
@@ -126,6 +145,7 @@ func (a *Allocator) InheritAllocation(inherited Allocation) {
 	allocation.Attributes, allocation.Boot = inherited.Attributes, inherited.Boot
 	a.logAttributes(allocation)
 	allocation.Sequence = a.lastSequence
+	a.recordEvent(allocation, Allocated)
 }
 
 // applyAssign makes id the holder of offset. In a replay, it replaces any previous holder.

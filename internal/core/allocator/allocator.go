@@ -74,6 +74,8 @@ type Allocator struct {
 	mutex sync.Mutex
 	mode  Mode
 	boot  Boot
+	site  string
+	pools []*poolState
 	// byID and byOffset have the same allocations, whose offsets are those of hold.Allocated.
 	// The host owns those offsets, except after Revoke or InheritAllocation.
 	byID        map[string]*Allocation
@@ -88,14 +90,12 @@ type Allocator struct {
 	hasDeferral bool
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.
 	awaitsGrants bool
-	packing      packing
 	formers      formerHolders
 
 	lastSequence uint64
 	buffer       []byte
 	changes      changeCounter
 	createdCount uint64
-	watch        watch
 	history      history
 }
 
@@ -113,7 +113,7 @@ func New(addresses block.Block, reuseDelay time.Duration, loop env.Loop, log env
 	a.Quarantine, a.quarantined = quarantine.New(quarantine.Config{
 		Mutex: &a.mutex, Loop: loop, Holds: a.holds,
 		GetBoot: func() Boot { return a.boot }, IsClosed: func() bool { return a.mode == Closed },
-		LogPass: a.logPass, HandleScanEnd: a.checkWatch,
+		LogPass: a.logPass, HandleScanEnd: a.checkWatches,
 	})
 	a.SetPlan(block.NewPlan(addresses))
 	return a

@@ -11,16 +11,16 @@ func (a *Allocator) SetDeferred(spans []block.Span) {
 	defer a.mutex.Unlock()
 	a.hasDeferral = len(spans) > 0
 	a.holds.ReplaceHolds(hold.Deferred, block.NewSet(spans...))
-	a.checkWatch()
+	a.checkWatches()
 }
 
 // SetAwaitingGrants selects whether Allocate returns ErrNoSpace instead of a deferred address.
-// A change fires the watch of WatchFreeCount, so that the queued requests are tried again.
+// A change fires the watches of WatchFreeCount, so that the queued requests are tried again.
 func (a *Allocator) SetAwaitingGrants(awaitsGrants bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.awaitsGrants != awaitsGrants && a.watch.callback != nil {
-		a.fireWatch()
+	if a.awaitsGrants != awaitsGrants {
+		a.fireWatches()
 	}
 	a.awaitsGrants = awaitsGrants
 }

@@ -54,6 +54,8 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 	case reason == hold.Cleanup:
 		return advice.CausePortMapping.Errorf("%w %s: %w until the published ports of its former container are removed",
 			ErrNotReady, address, ErrGated)
+	case reason == hold.PoolChange:
+		return explainChangingRange(a.Plan().LookupPool(offset))
 	case reason != hold.Quarantined:
 		panic(fmt.Sprintf("allocator: the hold %q refuses offset %d, but has no error", reason, offset))
 	case a.quarantined.AwaitsFirstScan():

@@ -72,13 +72,13 @@ func (a *Allocator) findFormerOffset(request Request) (_ block.Offset, isFound b
 }
 
 // selectFormerOrFree is selectFree, unless the former address of request is no riskier than that choice.
-func (a *Allocator) selectFormerOrFree(request Request) (_ block.Offset, isFound bool, _ error) {
-	offset, isFound := a.selectFree(request)
+func (a *Allocator) selectFormerOrFree(request Request, pool *poolState) (_ block.Offset, isFound bool, _ error) {
+	offset, isFound := a.selectFree(request, pool)
 	former, hasFormer := a.findFormerOffset(request)
-	deferred := a.holds.GetFree(hold.TierDeferred)
+	deferred := pool.index.GetFree(hold.TierDeferred)
 	switch {
-	case !hasFormer:
-	case a.holds.GetFree(hold.TierReady).Contains(former), a.holds.GetFree(hold.TierDelayed).Contains(former):
+	case !hasFormer, a.holds.FindIndex(former) != pool.index:
+	case pool.index.GetFree(hold.TierReady).Contains(former), pool.index.GetFree(hold.TierDelayed).Contains(former):
 		return former, true, nil
 	case isFound && deferred.Contains(offset) && deferred.Contains(former):
 		return former, true, nil

@@ -20,12 +20,13 @@ func (a *Allocator) HasHold(reason hold.Reason, offset block.Offset) bool {
 func (a *Allocator) Plan() *block.Plan { return a.plan.Load() }
 
 // SetPlan applies a plan that the log already holds. No later request gets an
-// address that it reserves. Existing allocations remain.
+// address that it reserves, or that it gives to another pool. Existing allocations remain.
 func (a *Allocator) SetPlan(plan *block.Plan) {
 	if plan == a.Plan() {
 		return
 	}
 	reserved, static := plan.ListUnavailable()
+	changing := plan.CollectChangingOffsets()
 	var shared block.Set
 	for _, reservation := range plan.ListReservations() {
 		if span, _ := plan.ToSpan(reservation.Prefix); reservation.IsShared {
@@ -34,10 +35,11 @@ func (a *Allocator) SetPlan(plan *block.Plan) {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.plan.Store(plan)
+	a.applyPools(a.plan.Swap(plan), plan)
 	ended := a.holds.ReplaceHolds(hold.Reserved, reserved)
 	ended.Or(&a.holds.ReplaceHolds(hold.Static, static).Bitmap)
 	ended.Or(&a.holds.ReplaceHolds(hold.Shared, &shared).Bitmap)
+	ended.Or(&a.holds.ReplaceHolds(hold.PoolChange, changing).Bitmap)
 	a.quarantineFreed(ended)
 }
 
@@ -66,8 +68,8 @@ func (a *Allocator) SetListedHolders(hostNames map[block.Offset]string) {
 func (a *Allocator) quarantineFreed(ended *block.Set) {
 	var freed block.Set
 	for tier := range hold.TierNever {
-		freed.Or(&ended.CopyIntersection(a.holds.GetFree(tier)).Bitmap)
+		freed.Or(&ended.CopyIntersection(a.holds.CopyFree(tier)).Bitmap)
 	}
 	a.quarantined.AddUnreserved(&freed)
-	a.checkWatch()
+	a.checkWatches()
 }

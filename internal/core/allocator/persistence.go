@@ -93,15 +93,15 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	markCut()
 	a.holds.ExpireReuseDelays(a.loop.Now())
 	quarantined, releases := a.quarantined.CaptureSnapshot(buffer)
-	delayed := a.holds.GetFree(hold.TierDelayed).ToArray()
-	deferred := a.holds.GetFree(hold.TierDeferred).CopyIntersection(a.holds.GetHeld(hold.ReuseDelay)).ToArray()
+	delayed := a.holds.CopyFree(hold.TierDelayed).ToArray()
+	deferred := a.holds.CopyFree(hold.TierDeferred).CopyIntersection(a.holds.GetHeld(hold.ReuseDelay)).ToArray()
 	requested := slices.DeleteFunc(a.holds.GetHeld(hold.Requested).ToArray(), func(offset block.Offset) bool {
 		return !a.requests[offset].isLogged
 	})
 	return Snapshot{
 		boot: a.boot, changes: a.changes, owned: slices.Collect(a.holds.GetOwned().Spans()),
 		allocations: a.copyAllocations(), pinned: a.holds.GetHeld(hold.Pinned).ToArray(),
-		released: slices.Concat(delayed, deferred, a.holds.GetFree(hold.TierPinned).ToArray(), quarantined),
+		released: slices.Concat(delayed, deferred, a.holds.CopyFree(hold.TierPinned).ToArray(), quarantined),
 		releases: releases, formers: a.captureFormers(releases), requested: requested,
 	}
 }

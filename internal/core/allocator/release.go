@@ -67,7 +67,7 @@ func (a *Allocator) releaseAllocation(allocation *Allocation) {
 	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
 	a.applyRelease(allocation.Offset)
 	a.recordEvent(allocation, Released)
-	a.checkWatch()
+	a.checkWatches()
 }
 
 // applyRelease removes the holder of offset, and quarantines the address. In a snapshot, it may have no holder.

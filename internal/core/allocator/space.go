@@ -13,12 +13,14 @@ func (a *Allocator) Adopt(span block.Span) {
 	a.withdrawUnanswered(span)
 	a.appendEntry(entryAdopt, encodeSpan(a.buffer[:0], span))
 	a.holds.OwnSpan(span)
-	a.packing = packing{}
+	for _, pool := range a.pools {
+		pool.packing = packing{}
+	}
 	// A replay pins only the addresses of logged requests by itself.
 	for _, offset := range a.pinRequested(span) {
 		a.logPin(offset)
 	}
-	a.checkWatch()
+	a.checkWatches()
 }
 
 // FilterTransferable returns the owned members of offsets whose holds all permit a transfer, up to limit.
@@ -56,7 +58,7 @@ func (a *Allocator) disownSpan(span block.Span) {
 	a.appendEntry(entryDisown, encodeSpan(a.buffer[:0], span))
 	a.holds.DisownSpan(span)
 	a.quarantined.RequestScanIfNeeded()
-	a.checkWatch()
+	a.checkWatches()
 }
 
 // Space is a copy of the allocator's address sets at one instant.
@@ -82,16 +84,22 @@ func (s Space) ListFreeSets() [hold.TierNever]*block.Set {
 func (a *Allocator) CopySpace() Space {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.copySpace((*block.Set).Copy, a.holds.CopyFree)
+}
+
+// copySpace returns the addresses that copyMembers and copyFree select.
+func (a *Allocator) copySpace(copyMembers func(*block.Set) *block.Set, copyFree func(hold.Tier) *block.Set) Space {
 	a.holds.ExpireReuseDelays(a.loop.Now())
+	owned := copyMembers(a.holds.GetOwned())
 	space := Space{
-		Owned:    a.holds.GetOwned().Copy(),
-		Held:     a.holds.GetHeld(hold.Allocated).Copy(),
-		Gated:    a.holds.GetHeld(hold.Quarantined).CopyIntersection(a.holds.GetOwned()),
-		Ready:    a.holds.GetFree(hold.TierReady).Copy(),
-		Delayed:  a.holds.GetFree(hold.TierDelayed).Copy(),
-		Deferred: a.holds.GetFree(hold.TierDeferred).Copy(),
-		Pinned:   a.holds.GetFree(hold.TierPinned).Copy(),
-		Retained: a.holds.GetHeld(hold.Cleanup).Copy(),
+		Owned:    owned,
+		Held:     copyMembers(a.holds.GetHeld(hold.Allocated)),
+		Gated:    a.holds.GetHeld(hold.Quarantined).CopyIntersection(owned),
+		Ready:    copyFree(hold.TierReady),
+		Delayed:  copyFree(hold.TierDelayed),
+		Deferred: copyFree(hold.TierDeferred),
+		Pinned:   copyFree(hold.TierPinned),
+		Retained: copyMembers(a.holds.GetHeld(hold.Cleanup)),
 	}
 	space.Held.Or(&space.Gated.Bitmap)
 	return space
@@ -128,16 +136,24 @@ type Counts struct {
 func (a *Allocator) Counts() Counts {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.countSpace((*block.Set).Count, a.holds.CountFree, a.createdCount)
+}
+
+// countSpace counts the addresses that countMembers and countFree select.
+func (a *Allocator) countSpace(countMembers func(*block.Set) int, countFree func(hold.Tier) int, createdCount uint64) Counts {
 	a.holds.ExpireReuseDelays(a.loop.Now())
-	owned := a.holds.GetOwned()
-	return Counts{
-		Owned: owned.Count(), Free: a.holds.CountFree(hold.TierPinned), Held: len(a.byID),
-		Ready:       a.holds.GetFree(hold.TierReady).Count(),
-		Deferred:    a.holds.GetFree(hold.TierDeferred).Count(),
-		Pinned:      a.holds.GetFree(hold.TierPinned).Count(),
+	owned, quarantined := a.holds.GetOwned(), a.holds.GetHeld(hold.Quarantined)
+	counts := Counts{
+		Owned: countMembers(owned), Free: countFree(hold.TierPinned), Held: countMembers(a.holds.GetHeld(hold.Allocated)),
+		Ready:       countFree(hold.TierReady),
+		Deferred:    countFree(hold.TierDeferred) - countFree(hold.TierDelayed),
+		Pinned:      countFree(hold.TierPinned) - countFree(hold.TierDeferred),
 		HasDeferral: a.hasDeferral, AwaitsGrants: a.awaitsGrants,
-		Gated:      int(a.holds.GetHeld(hold.Quarantined).AndCardinality(&owned.Bitmap)),
-		Unsearched: a.quarantined.CountUnsearched(), IsUnscanned: a.quarantined.AwaitsFirstScan(),
-		Created: a.createdCount,
+		Unsearched: a.quarantined.CountUnsearched(countMembers), IsUnscanned: a.quarantined.AwaitsFirstScan(),
+		Created: createdCount,
 	}
+	if !quarantined.IsEmpty() {
+		counts.Gated = countMembers(quarantined.CopyIntersection(owned))
+	}
+	return counts
 }

@@ -17,7 +17,7 @@ const (
 	MinIPv6PrefixLength = 32
 )
 
-// Change is one operator's command on a plan. Exactly one of the first four fields is set.
+// Change is one operator's command on a plan. Exactly one of the first four fields and Pool is set.
 type Change struct {
 	AddedBlock *Block       `cbor:"1,keyasint,omitempty"`
 	IPv6Prefix netip.Prefix `cbor:"2,keyasint,omitzero"`
@@ -29,6 +29,8 @@ type Change struct {
 	IsNested bool `cbor:"6,keyasint,omitempty"`
 	// RecordsEnd moves that offset to Plan.EndedOffsets. It needs replica.FeatureEndedReservations.
 	RecordsEnd bool `cbor:"7,keyasint,omitempty"`
+	// Pool needs replica.FeaturePools.
+	Pool *PoolChange `cbor:"8,keyasint,omitempty"`
 }
 
 // Apply returns a copy of p with change, under the same Revision, or p itself if
@@ -48,6 +50,8 @@ func (p *Plan) Apply(change Change) (*Plan, error) {
 		hasChanged, err = next.addReservation(*change.Reserved)
 	case change.Unreserved.IsValid():
 		hasChanged, err = next.removeReservation(change.Unreserved)
+	case change.Pool != nil:
+		hasChanged, err = next.changePool(*change.Pool)
 	default:
 		err = errors.New("the change of the address plan is empty")
 	}
@@ -103,14 +107,21 @@ func (p *Plan) enableIPv6(prefix netip.Prefix) (hasChanged bool, err error) {
 	return true, nil
 }
 
+func (p *Plan) checkInsideBlock(prefix netip.Prefix) error {
+	if prefix != prefix.Masked() {
+		return fmt.Errorf("cidr %s has host bits set; its network is %s", prefix, prefix.Masked())
+	}
+	if _, isInside := p.ToSpan(prefix); !isInside {
+		return fmt.Errorf("cidr %s is not inside one of the cluster's IPv4 blocks; its prefixes are %s", prefix, p.FormatPrefixes())
+	}
+	return nil
+}
+
 // findReservation returns the index of the reservation of prefix, or that at
 // which it would be inserted. It fails if prefix overlaps another one.
 func (p *Plan) findReservation(prefix netip.Prefix) (index int, isFound bool, err error) {
-	if prefix != prefix.Masked() {
-		return 0, false, fmt.Errorf("cidr %s has host bits set; its network is %s", prefix, prefix.Masked())
-	}
-	if _, isInside := p.ToSpan(prefix); !isInside {
-		return 0, false, fmt.Errorf("cidr %s is not inside one of the cluster's IPv4 blocks; its prefixes are %s", prefix, p.FormatPrefixes())
+	if err := p.checkInsideBlock(prefix); err != nil {
+		return 0, false, err
 	}
 	index, isFound = p.searchReservations(prefix)
 	if isFound && p.Reservations[index].Prefix != prefix {
@@ -179,7 +190,7 @@ func (p *Plan) Validate() error {
 		err = errors.New("the blocks do not take consecutive offsets")
 	}
 	if err == nil {
-		err = errors.Join(p.validateNested(p.NestedOffsets), p.validateNested(p.EndedOffsets))
+		err = errors.Join(p.validateNested(p.NestedOffsets), p.validateNested(p.EndedOffsets), p.validatePools())
 	}
 	if err != nil {
 		return fmt.Errorf("revision %d of the address plan: %w", p.Revision, err)

@@ -31,6 +31,8 @@ type Plan struct {
 	// EndedOffsets is sorted. Each was one of NestedOffsets, and is still inside a static reservation.
 	// So a repeated unreserve is no attempt to end a part of that one.
 	EndedOffsets []Offset `cbor:"8,keyasint,omitempty"`
+	// Pools is sorted by name. A reservation also applies inside a pool.
+	Pools []Pool `cbor:"9,keyasint,omitempty"`
 }
 
 // Entry is one row of the table. The methods of Block take offsets relative to Base.

@@ -35,4 +35,8 @@ type Attributes struct {
 	Uptime time.Duration `cbor:"10,keyasint,omitempty"`
 	// Network, if not empty, is the Docker pool in which Name identifies the container.
 	Network string `cbor:"16,keyasint,omitempty"`
+	// PodUID is only for the history, and is not logged.
+	PodUID string `cbor:"-"`
+	// Pool is the one that the request has named. It is empty for an address that has become a pool's since.
+	Pool string `cbor:"17,keyasint,omitempty"`
 }

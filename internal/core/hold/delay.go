@@ -36,7 +36,7 @@ func (t *Table) ResumeReuseDelay(offsets *block.Set, now, remainingTime time.Dur
 	index := sort.Search(len(elements), func(index int) bool { return elements[index].endsAt > endsAt })
 	later := slices.Clone(elements[index:])
 	t.delays.elements = elements[:index]
-	for _, offset := range offsets.CopyIntersection(&t.free[TierReady]).ToArray() {
+	for _, offset := range offsets.CopyIntersection(t.CopyFree(TierReady)).ToArray() {
 		t.appendDelay(offset, endsAt)
 	}
 	t.delays.elements = append(t.delays.elements, later...)

@@ -30,6 +30,8 @@ const (
 	// Quarantined is an address without an allocation that may be on an interface.
 	// It ends with a scan that does not find it, which places ReuseDelay. Package quarantine has the details.
 	Quarantined
+	// PoolChange is an address of a pending or draining range of a pool. It ends with that state.
+	PoolChange
 	// Static is an address of a static reservation. It ends with that reservation.
 	Static
 	// Pinned is an address that a container has asked for by name. That container must be able to restart
@@ -58,6 +60,7 @@ var rules = [ReasonCount]Rule{
 	ListedHolder: {"listed holder", TierNever, NamedIfConfigured, TransferAlways, Replicated, 0},
 	Cleanup:      {"cleanup", TierNever, NamedNever, TransferNever, External, 0},
 	Quarantined:  {"quarantined", TierNever, NamedIfConfigured, TransferNever, Logged, OnAllocation},
+	PoolChange:   {"pool change", TierNever, NamedIfConfigured, TransferOnDemand, Replicated, 0},
 	Static:       {"static", TierNever, NamedAlways, TransferOnDemand, Replicated, 0},
 	Pinned:       {"pinned", TierPinned, NamedAlways, TransferOnDemand, Logged, OnAllocation | OnDisown},
 	Requested:    {"requested", TierPinned, NamedAlways, TransferOnDemand, Logged, 0},

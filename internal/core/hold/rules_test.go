@@ -24,7 +24,7 @@ func TestDelayOfAPinnedAddressDoesNotMakeTheQueueGrow(t *testing.T) {
 		table.BeginReuseDelay(offset, 0)
 	}
 	for index := range block.Offset(1000) {
-		offset, isFound := table.FindLeastRecentlyReleased(table.GetFree(TierDelayed))
+		offset, isFound := table.FindLeastRecentlyReleased(table.CopyFree(TierDelayed))
 		require.True(t, isFound)
 		require.Equal(t, 1+index%2, offset)
 		table.AddHold(Allocated, offset)

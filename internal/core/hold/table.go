@@ -12,34 +12,27 @@ import (
 type Table struct {
 	owned block.Set
 	held  [ReasonCount]block.Set
-	// free indexes the owned addresses by tier. Each change of owned or held updates it.
-	free [TierNever]block.Set
-	// freeCounts has the size of each set of free, which every request reads.
-	freeCounts [TierNever]int
+	// indexes has the free addresses of each pool. The first is that of block.DefaultPool.
+	indexes       []*Index
+	indexesByPool map[string]*Index
+	// indexedSpans is sorted.
+	indexedSpans []indexedSpan
 
 	reuseDelay time.Duration
 	delays     delayQueue
 }
 
 // NewTable returns a table without addresses, in which each ReuseDelay lasts reuseDelay.
-func NewTable(reuseDelay time.Duration) *Table { return &Table{reuseDelay: reuseDelay} }
+func NewTable(reuseDelay time.Duration) *Table {
+	index := &Index{}
+	return &Table{reuseDelay: reuseDelay, indexes: []*Index{index}, indexesByPool: map[string]*Index{block.DefaultPool: index}}
+}
 
 // GetOwned returns the adopted addresses, whatever their holds.
 func (t *Table) GetOwned() *block.Set { return &t.owned }
 
 // GetHeld returns the addresses that are held for reason.
 func (t *Table) GetHeld(reason Reason) *block.Set { return &t.held[reason] }
-
-// GetFree returns the owned addresses of tier, which must be below TierNever.
-func (t *Table) GetFree(tier Tier) *block.Set { return &t.free[tier] }
-
-// CountFree returns the number of owned addresses in the tiers up to and including lastTier.
-func (t *Table) CountFree(lastTier Tier) (count int) {
-	for tier := range lastTier + 1 {
-		count += t.freeCounts[tier]
-	}
-	return count
-}
 
 // IsOwned reports whether the host has adopted offset.
 func (t *Table) IsOwned(offset block.Offset) bool { return t.owned.Contains(offset) }
@@ -60,9 +53,10 @@ func (t *Table) AddHold(reason Reason, offset block.Offset) {
 		}
 	}
 	t.held[reason].Add(offset)
+	index := t.FindIndex(offset)
 	for tier := range rules[reason].Tier {
-		if t.removeFree(tier, offset) {
-			t.addFree(rules[reason].Tier, offset)
+		if index.removeFree(tier, offset) {
+			index.addFree(rules[reason].Tier, offset)
 			return
 		}
 	}
@@ -74,8 +68,9 @@ func (t *Table) RemoveHold(reason Reason, offset block.Offset) {
 		return
 	}
 	if tier := t.getTier(offset); tier < rules[reason].Tier {
-		t.removeFree(rules[reason].Tier, offset)
-		t.addFree(tier, offset)
+		index := t.FindIndex(offset)
+		index.removeFree(rules[reason].Tier, offset)
+		index.addFree(tier, offset)
 	}
 }
 
@@ -113,9 +108,8 @@ func (t *Table) DisownSpan(span block.Span) {
 			t.held[reason].RemoveSpan(span)
 		}
 	}
-	for tier := range t.free {
-		t.freeCounts[tier] -= t.free[tier].CountInSpan(span)
-		t.free[tier].RemoveSpan(span)
+	for _, index := range t.indexes {
+		index.removeSpan(span)
 	}
 }
 
@@ -155,58 +149,11 @@ func (t *Table) getTier(offset block.Offset) Tier {
 	return tier
 }
 
-// addFree does nothing for TierNever, which has no index.
-func (t *Table) addFree(tier Tier, offset block.Offset) {
-	if tier != TierNever {
-		t.free[tier].Add(offset)
-		t.freeCounts[tier]++
-	}
-}
-
-func (t *Table) removeFree(tier Tier, offset block.Offset) (wasInTier bool) {
-	wasInTier = tier != TierNever && t.freeCounts[tier] > 0 && t.free[tier].CheckedRemove(offset)
-	if wasInTier {
-		t.freeCounts[tier]--
-	}
-	return wasInTier
-}
-
-// indexOffsets updates the index of free addresses for a set of any size, such as a reservation of half a block.
-func (t *Table) indexOffsets(offsets *block.Set) {
-	remaining := offsets.CopyIntersection(&t.owned)
-	if remaining.IsEmpty() {
-		return
-	}
-	for tier := range t.free {
-		t.free[tier].Subtract(remaining)
-	}
-	for reason := range ReasonCount {
-		if t.held[reason].IsEmpty() || !remaining.Intersects(&t.held[reason].Bitmap) {
-			continue
-		}
-		if tier := rules[reason].Tier; tier != TierNever {
-			t.free[tier].Or(&remaining.CopyIntersection(&t.held[reason]).Bitmap)
-		}
-		remaining.AndNot(&t.held[reason].Bitmap)
-	}
-	t.free[TierReady].Or(&remaining.Bitmap)
-	for tier := range t.free {
-		t.freeCounts[tier] = t.free[tier].Count()
-	}
-}
-
 // CheckInvariants returns an error if the index of free addresses differs from the holds, or a delay has no end.
 func (t *Table) CheckInvariants() error {
-	expected := Table{owned: t.owned, held: t.held}
-	expected.indexOffsets(&t.owned)
-	for tier := range t.free {
-		actual := &t.free[tier]
-		// Bitmap.Equals visits each offset of containers that differ in their representation.
-		commonCount := int(actual.AndCardinality(&expected.free[tier].Bitmap))
-		isEqual := actual.Count() == commonCount && expected.freeCounts[tier] == commonCount
-		if !isEqual || t.freeCounts[tier] != commonCount {
-			return fmt.Errorf("hold: tier %d counts %d offsets and has %.200s, expected %.200s",
-				tier, t.freeCounts[tier], actual, &expected.free[tier])
+	for _, index := range t.indexes {
+		if err := index.checkInvariants(&t.owned, &t.held); err != nil {
+			return err
 		}
 	}
 	if heldCount := t.held[ReuseDelay].Count(); heldCount > len(t.delays.numbers) {

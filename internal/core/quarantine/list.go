@@ -22,7 +22,7 @@ import (
 )
 
 // urgentScanDivisor makes a scan urgent once it would add over half to the free
-// addresses. See journal/namespace-index.md.
+// addresses of a pool. See journal/namespace-index.md.
 const urgentScanDivisor = 2
 
 // Entry describes one quarantined address.
@@ -113,9 +113,9 @@ type List struct {
 	// unrequested the allocated ones without a request since the latest scan began.
 	started, unrequested block.Set
 
-	// scanCount counts the scans that have begun, and unscannedCount the entries since the latest of them.
-	scanCount      uint64
-	unscannedCount int
+	// scanCount counts the scans that have begun, and unscanned the entries since the latest of them.
+	scanCount uint64
+	unscanned []unscannedCount
 	// awaitsFirstScan is true from the start of the first scan until a complete one has ended.
 	awaitsFirstScan bool
 	// lastReplayedNumber is lastNumber at the start of the first scan.
@@ -131,6 +131,12 @@ type List struct {
 	isRequested, isUrgent bool
 }
 
+// unscannedCount is the number of new entries in one pool.
+type unscannedCount struct {
+	index *hold.Index
+	count int
+}
+
 type recordKey struct {
 	number uint64
 	offset block.Offset
@@ -143,7 +149,7 @@ func (l *List) AddRelease(release Release) {
 		return
 	}
 	l.addRecord(release)
-	l.unscannedCount++
+	l.countUnscanned(l.holds.FindIndex(release.Offset), 1)
 	l.RequestScanIfNeeded()
 }
 
@@ -176,7 +182,9 @@ func (l *List) AddUnreserved(offsets *block.Set) {
 	l.holds.AddHolds(hold.Quarantined, offsets)
 	l.unreserved.Or(&offsets.Bitmap)
 	l.unreservedScanCount = l.scanCount
-	l.unscannedCount += offsets.Count()
+	for span := range offsets.Spans() {
+		l.countUnscanned(l.holds.FindIndex(span.First), span.Count())
+	}
 	l.RequestScanIfNeeded()
 }
 
@@ -221,9 +229,12 @@ func (l *List) GetNamespace(offset block.Offset) container.Namespace {
 	return container.Namespace{}
 }
 
-// CountUnsearched returns how many owned addresses were replayed from the log and wait for the first search.
-func (l *List) CountUnsearched() int {
-	return int(l.unsearched.AndCardinality(&l.holds.GetOwned().Bitmap))
+// CountUnsearched applies countMembers to the owned addresses that were replayed from the log and wait for a search.
+func (l *List) CountUnsearched(countMembers func(*block.Set) int) int {
+	if l.unsearched.IsEmpty() {
+		return 0
+	}
+	return countMembers(l.unsearched.CopyIntersection(l.holds.GetOwned()))
 }
 
 // CollectUnowned returns the quarantined addresses that the host does not own, and may have on an interface. A replayed
@@ -246,14 +257,24 @@ func (l *List) CollectUnowned(reported *block.Set) *block.Set {
 
 // RequestScanIfNeeded follows each change that lowers the number of free addresses.
 func (l *List) RequestScanIfNeeded() {
-	if l.unscannedCount > 0 {
-		l.postScanRequest(l.unscannedCount > l.holds.CountFree(hold.TierDelayed)/urgentScanDivisor)
+	for _, pool := range l.unscanned {
+		l.postScanRequest(pool.count > pool.index.CountFree(hold.TierDelayed)/urgentScanDivisor)
 	}
 }
 
-// RequestScanForShortage runs when no address is free. A quarantined one may have left its interface.
-func (l *List) RequestScanForShortage() {
-	if !l.holds.GetHeld(hold.Quarantined).IsEmpty() {
+func (l *List) countUnscanned(index *hold.Index, count int) {
+	for position := range l.unscanned {
+		if l.unscanned[position].index == index {
+			l.unscanned[position].count += count
+			return
+		}
+	}
+	l.unscanned = append(l.unscanned, unscannedCount{index, count})
+}
+
+// RequestScanForShortage runs when no address of index is free. A quarantined one may have left its interface.
+func (l *List) RequestScanForShortage(index *hold.Index) {
+	if index.CountMembers(l.holds.GetHeld(hold.Quarantined)) > 0 {
 		l.postScanRequest(true)
 	}
 }

@@ -82,7 +82,7 @@ func (q *Quarantine) BeginScan() Ticket {
 		list.finishReplay()
 	}
 	list.scanCount++
-	list.isRequested, list.isUrgent, list.unscannedCount = false, false, 0
+	list.isRequested, list.isUrgent, list.unscanned = false, false, list.unscanned[:0]
 	allocated := q.holds.GetHeld(hold.Allocated)
 	list.unrequested = *allocated.Copy()
 

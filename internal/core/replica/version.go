@@ -42,6 +42,8 @@ const (
 	FeatureLoggedClaims = Feature(Version5)
 	// FeatureRecordedCounts records the change count of a suspended member in its row, instead of relaying it to the fleet.
 	FeatureRecordedCounts = Feature(Version5)
+	// FeaturePools lists named pools in the address plan, and logs the pool of each allocation.
+	FeaturePools = Feature(Version5)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

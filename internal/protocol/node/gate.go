@@ -43,7 +43,7 @@ func (n *Node) drainSpace(done func(error)) {
 func (n *Node) claimConfigured(offset block.Offset, done func(error)) {
 	id := fmt.Sprintf("%s/%d", configuredClaimID, offset)
 	n.Enqueue(refill.Request{
-		Request:  allocator.Request{ID: id, IsClaim: true, Offset: offset},
+		Request:  allocator.Request{ID: id, IsClaim: true, Offset: offset, SkipsPoolCheck: true},
 		Deadline: n.environment.Now() + refill.RequestTimeout,
 		Done: func(allocation allocator.Allocation, err error) {
 			if allocation.IsNew {

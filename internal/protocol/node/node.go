@@ -206,6 +206,7 @@ func (n *Node) Start(progress verification.Progress) error {
 		n.Membership.RecordReboot()
 	}
 	self := n.Peer()
+	n.Allocator.SetSite(n.config.Site)
 	n.startGate()
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
 	n.Replica.Subscribe(func(change replica.Change) {

@@ -168,6 +168,10 @@ func (p *Planner) ApplyChange(change block.Change) (*block.Plan, error) {
 	if change == (block.Change{}) {
 		return p.state.Plan(), nil
 	}
+	if change.Pool != nil && !p.state.Supports(replica.FeaturePools) {
+		return nil, api.NewError(api.InvalidRequest, "%s", advice.CauseVersionNotRaised.Explainf(
+			"pools need cluster version %d, and the cluster has version %d", replica.FeaturePools, p.state.Version()))
+	}
 	next, err := p.state.Plan().Apply(change)
 	if err == nil && next != p.state.Plan() {
 		err = p.checkEndpoints(next)

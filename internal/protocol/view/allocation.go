@@ -33,10 +33,10 @@ func ConvertRequestError(err error) error {
 		failure.Code = api.AddressInUse
 	case errors.Is(err, allocator.ErrNoSpace):
 		failure.Code = api.NoSpace
-	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, allocator.ErrNotOwned),
+	case errors.Is(err, allocator.ErrNotReady), errors.Is(err, allocator.ErrNotOwned), errors.Is(err, allocator.ErrPoolPending),
 		errors.Is(err, request.ErrLoopTimeout), errors.Is(err, request.ErrDisconnected), errors.Is(err, request.ErrSuperseded):
 		failure.Code = api.NotReady
-	case errors.Is(err, allocator.ErrReserved):
+	case errors.Is(err, allocator.ErrReserved), errors.Is(err, allocator.ErrPoolRefused):
 		failure.Code = api.InvalidRequest
 	}
 	return failure

@@ -37,7 +37,7 @@ var planMutations = []Mutation{
 	removeGuard("recovery-trusts-restricted-scan", "command/recover.go", "case len(restricted) > 0:", "case false:"),
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
-	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/hold/table.go", "t.free[tier].Subtract(remaining)", "_ = tier"}),
+	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/hold/index.go", "x.free[tier].Subtract(remaining)", "_ = tier"}),
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"core/allocator/pin.go", "a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))", ""}),
 	removeTestedRule("claim-not-logged", Test{"internal/protocol/claims", "TestAddressThatIsGrantedAfterItsClaimant"},
