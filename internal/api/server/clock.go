@@ -1,12 +1,14 @@
 package server
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/wakeup"
 )
 
 // probeInterval is also the error of an arrival time on an idle machine.
@@ -14,7 +16,7 @@ const probeInterval = 50 * time.Millisecond
 
 // idleReadInterval is the time between the readings of an idle server's clock, and so the part of a pause
 // that it can miss. The longest wait for space, probeInterval and this add up to less than the promised 2 s.
-const idleReadInterval = 400 * time.Millisecond
+const idleReadInterval = wakeup.TickInterval
 
 // maxUnreadTime limits the part of a gap that counts for a request that was not read before it.
 // The request may have arrived at the end of the gap, and needs enough time for a grant.
@@ -48,25 +50,20 @@ func newArrivalClock() *arrivalClock {
 	origin := time.Now()
 	c := &arrivalClock{getSystemTime: func() time.Duration { return time.Since(origin) }}
 	c.startProbe = func() {
-		time.AfterFunc(probeInterval, func() {
-			runtime.Gosched()
-			c.completeProbe()
+		wakeup.AfterFunc(probeInterval, func() {
+			go func() {
+				runtime.Gosched()
+				c.completeProbe()
+			}()
 		})
 	}
 	return c
 }
 
-// readWhileIdle returns when stopped is closed.
-func (c *arrivalClock) readWhileIdle(stopped <-chan struct{}) {
-	ticker := time.NewTicker(idleReadInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			c.readTime()
-		case <-stopped:
-			return
-		}
+// readWhileIdle returns when ctx ends.
+func (c *arrivalClock) readWhileIdle(ctx context.Context) {
+	for wakeup.AwaitTick(ctx, idleReadInterval) {
+		c.readTime()
 	}
 }
 

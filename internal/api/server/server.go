@@ -90,13 +90,14 @@ func (s *Server) AllowLongQueries(paths ...string) {
 // Start serves the connections of listener. The returned function closes it, and
 // waits up to shutdownTimeout for running requests.
 func (s *Server) Start(listener net.Listener) (stop func()) {
-	result, stopped := make(chan error, 1), make(chan struct{})
-	go s.connections.clock.readWhileIdle(stopped)
+	result := make(chan error, 1)
+	lifetime, stopClock := context.WithCancel(context.Background())
+	go s.connections.clock.readWhileIdle(lifetime)
 	go func() {
 		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
 	}()
 	return func() {
-		close(stopped)
+		stopClock()
 		deadline, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		shutdownErr := s.http.ShutdownWithContext(deadline)

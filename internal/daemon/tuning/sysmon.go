@@ -18,11 +18,6 @@ const monitorTimerSlack = time.Millisecond
 // then restores the others. A thread that it misses, or that sysmon starts later,
 // has timers that are late by up to monitorTimerSlack.
 func throttleSystemMonitor() {
-	// With one processor, other callers can join a commit only after sysmon has
-	// taken the processor from the running fdatasync.
-	if runtime.GOMAXPROCS(0) == 1 {
-		return
-	}
 	originalSlack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	if err != nil || time.Duration(originalSlack) >= monitorTimerSlack {
 		return

@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"ringlet/internal/platform/hostnetwork"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -114,10 +115,8 @@ func (s *Selector) AwaitMove(ctx context.Context, logger *slog.Logger) SeedRoute
 		}
 	}
 	for current := s.Route; ; {
-		select {
-		case <-ctx.Done():
+		if !wakeup.AwaitTick(ctx, endpointCheckInterval) {
 			return SeedRoute{}
-		case <-time.After(endpointCheckInterval):
 		}
 		next := findSeedRoute(ctx, watchLookupTimeout, []string{current.target})
 		if !next.Source.Equal(current.Source) || next.Source == nil {

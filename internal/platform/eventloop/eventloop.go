@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/platform/wakeup"
 )
 
 // Loop runs callbacks one at a time, from two FIFO queues. A callback of Post may overtake
@@ -118,7 +119,7 @@ func (l *Loop) runUntil(callbacks []func(), deadline time.Duration) (count int) 
 }
 
 type timer struct {
-	system *time.Timer
+	system wakeup.Timer
 	// callback is nil after Stop, since the system timer may already have posted it.
 	callback func()
 }
@@ -129,7 +130,7 @@ func startTimer(post func(func()), delay time.Duration, callback func()) *timer 
 	if delay <= 0 {
 		post(pending.runCallback)
 	} else {
-		pending.system = time.AfterFunc(delay, func() { post(pending.runCallback) })
+		pending.system = wakeup.AfterFunc(delay, func() { post(pending.runCallback) })
 	}
 	return pending
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/platform/storage/watch"
+	"ringlet/internal/platform/wakeup"
 )
 
 // monitorPollInterval is the time between checks for the changes that inotify does not report.
@@ -30,15 +31,8 @@ func (s *Store) MonitorDataDirectory(ctx context.Context) {
 
 // PollDataDirectory is MonitorDataDirectory without inotify.
 func (s *Store) PollDataDirectory(ctx context.Context) {
-	ticker := time.NewTicker(monitorPollInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			s.checkDataDirectory(false)
-		}
+	for wakeup.AwaitTick(ctx, monitorPollInterval) {
+		s.checkDataDirectory(false)
 	}
 }
 

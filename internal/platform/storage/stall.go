@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -146,10 +148,8 @@ func (s *Store) MonitorHealth(ctx context.Context, report func(error)) {
 			case <-s.healthChecks:
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.AwaitTick(ctx, healthInterval) {
 			return
-		case <-time.After(healthInterval):
 		}
 		if err := s.Err(); isFailed != (err != nil) {
 			isFailed = err != nil

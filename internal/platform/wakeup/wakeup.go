@@ -58,6 +58,9 @@ func AwaitTick(ctx context.Context, interval time.Duration) bool {
 	}
 }
 
+// CountTicks returns the number of multiples of TickInterval that have passed.
+func CountTicks() int64 { return int64(time.Since(origin) / TickInterval) }
+
 // ComputeTickDelay returns the time until the next multiple of interval, which is positive and at most interval.
 func ComputeTickDelay(interval time.Duration) time.Duration {
 	// The time since origin is negative on the virtual clock of testing/synctest.

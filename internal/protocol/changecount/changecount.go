@@ -25,11 +25,10 @@ const EntryPeerCounts = env.NodeEntries + 1
 const (
 	// batchDelay lets the caller that has made a change sync it first.
 	batchDelay = 20 * time.Millisecond
-	// sendInterval separates two reports of one sort, and saveInterval two syncs of other hosts' counts.
+	// sendInterval separates two reports of one sort.
 	sendInterval = 250 * time.Millisecond
-	saveInterval = 500 * time.Millisecond
-	// syncDelay lets a busy host's next change sync those counts. A sync of their own would delay that change.
-	syncDelay = 200 * time.Millisecond
+	// syncDelay lets a busy host's next change sync the counts of others. A sync of their own would delay that change.
+	syncDelay = 500 * time.Millisecond
 )
 
 // SyncLog calls done on the loop once the log is durable up to sequence, or cannot become so.
@@ -72,10 +71,13 @@ type Table struct {
 	syncedCount uint64
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
-	unrelayed       map[hostid.Node]bool
-	unsent, unsaved countsByNode
+	unrelayed map[hostid.Node]bool
+	unsent    countsByNode
+	// savedSequence is the log entry of the newest count of another host.
+	savedSequence uint64
 
-	publishTask, relayTask, saveTask *throttledTask
+	publishTask, relayTask *throttledTask
+	syncTask               *env.Task
 }
 
 // New returns a table that is idle until Start.
@@ -84,11 +86,11 @@ func New(
 ) *Table {
 	t := &Table{
 		environment: environment, network: network, state: state, local: local, host: host,
-		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{}, unsaved: countsByNode{},
+		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{},
 	}
 	t.publishTask = newThrottledTask(environment, sendInterval, t.publishOwnCount)
 	t.relayTask = newThrottledTask(environment, sendInterval, t.sendRelayedCounts)
-	t.saveTask = newThrottledTask(environment, saveInterval, t.saveCounts)
+	t.syncTask = env.NewTask(environment, t.saveCounts)
 	t.fleet = newFleetRelay(t)
 	return t
 }
@@ -268,16 +270,15 @@ func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 		t.host.MarkStale(fmt.Sprintf("a peer knows of %d allocations, releases and transfers of this host, but the log has %d", count, knownCount))
 		return false
 	}
-	t.counts[node], t.unsaved[node] = count, count
-	t.saveTask.scheduleRun()
+	t.counts[node] = count
+	t.savedSequence = t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(countsByNode{node: count}))
+	t.syncTask.ScheduleWithin(syncDelay)
 	return true
 }
 
 // saveCounts lets the counts outlive a power failure of the fleet. After a failed sync, a snapshot saves them.
 func (t *Table) saveCounts() {
-	sequence := t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unsaved))
-	t.unsaved = countsByNode{}
-	t.environment.AfterFunc(syncDelay, func() { t.host.SyncLog(sequence, func(error) {}) })
+	t.host.SyncLog(t.savedSequence, func(error) {})
 }
 
 // Restore replays an EntryPeerCounts.

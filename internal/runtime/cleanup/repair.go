@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/platform/hostport"
 	"ringlet/internal/platform/veth"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -39,10 +40,8 @@ func (q *Queue) runRepairs(ctx context.Context) {
 		if len(hostport.ListOwners(q.config.RuntimeDirectory)) > 0 {
 			interval = repairInterval
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.AwaitTick(ctx, interval) {
 			return
-		case <-time.After(interval):
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/bird"
+	"ringlet/internal/platform/wakeup"
 )
 
 const pollInterval = 5 * time.Second
@@ -28,10 +29,8 @@ func (m *Monitor) Run(ctx context.Context, bgpSocket, runtimeDirectory string) {
 		}
 		text, _ := os.ReadFile(api.GetAgentNoticesPath(runtimeDirectory)) // Only a Kubernetes agent writes the file.
 		m.notices.Store(new(strings.FieldsFunc(string(text), func(character rune) bool { return character == '\n' })))
-		select {
-		case <-ctx.Done():
+		if !wakeup.AwaitTick(ctx, pollInterval) {
 			return
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -3,6 +3,8 @@ package gc
 import (
 	"context"
 	"time"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 // dockerStartTime is how long Docker usually takes to configure an address.
@@ -25,7 +27,7 @@ func (c *Collector) RecordDockerAllocation() {
 
 // awaitNextRun returns false once ctx has ended.
 func (c *Collector) awaitNextRun(ctx context.Context) bool {
-	timer := time.NewTimer(min(c.config.Interval, ObservationInterval))
+	timer := time.NewTimer(wakeup.ComputeTickDelay(min(c.config.Interval, ObservationInterval)))
 	defer timer.Stop()
 	for dockerAllocated := c.dockerAllocated; ; dockerAllocated = nil {
 		select {

@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -36,7 +37,7 @@ type Writer struct {
 func (w *Writer) Start() <-chan struct{} {
 	// The timer costs a request less than waking a goroutine would.
 	isDue := make(chan struct{}, 1)
-	timer := time.AfterFunc(batchDelay, func() {
+	timer := wakeup.AfterFunc(batchDelay, func() {
 		select {
 		case isDue <- struct{}{}:
 		default:

@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/container"
 	"ringlet/internal/platform/firewall"
+	"ringlet/internal/platform/wakeup"
 )
 
 const peerPortCheckInterval = 5 * time.Second
@@ -44,9 +45,7 @@ func ProtectListener(ctx context.Context, address net.Addr, local *allocator.All
 		if isNeeded {
 			setExemption(true)
 		}
-		select {
-		case <-time.After(peerPortCheckInterval):
-		case <-ctx.Done():
+		if !wakeup.AwaitTick(ctx, peerPortCheckInterval) {
 			if isNeeded {
 				setExemption(false)
 			}

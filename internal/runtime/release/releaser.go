@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -65,12 +66,7 @@ func (r *Releaser) ApplyPending() error {
 // Run calls ApplyPending repeatedly until ctx is done. It discards restored entries each time, and before it returns.
 func (r *Releaser) Run(ctx context.Context) {
 	defer r.discardRestoredEntries()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pollInterval):
-		}
+	for wakeup.AwaitTick(ctx, pollInterval) {
 		if err := r.ApplyPending(); err != nil {
 			r.logger.Error("cannot apply pending releases", "error", err)
 		}
