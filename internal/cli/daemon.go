@@ -24,6 +24,7 @@ import (
 	"ringlet/internal/daemon"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/platform/nodemount"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/runtime/routes"
 )
@@ -190,6 +191,9 @@ func (f *daemonFlags) newLogger(output io.Writer) (*slog.Logger, error) {
 // runDaemon connects a daemon to its process: Go runtime, signals and systemd.
 func runDaemon(ctx context.Context, config daemon.Config, logger *slog.Logger) error {
 	tuneRuntime()
+	if err := wakeup.UseKernelTimer(); err != nil {
+		return err
+	}
 	ctx, stopSignals := signal.NotifyContext(ctx, syscall.SIGTERM, syscall.SIGINT)
 	defer stopSignals()
 	reloadSignals := make(chan os.Signal, 1)
@@ -222,6 +226,9 @@ func runDaemon(ctx context.Context, config daemon.Config, logger *slog.Logger) e
 	}
 }
 
+// minProcessorCount lets requests join a commit while another one's fdatasync holds a processor.
+const minProcessorCount = 2
+
 // maxProcessorCount bounds the memory that the Go runtime keeps per processor. A fourth
 // also adds a tenth to the CPU time of concurrent requests; see journal/http-server.md.
 const maxProcessorCount = 3
@@ -229,6 +236,6 @@ const maxProcessorCount = 3
 // tuneRuntime sets the defaults of the Go runtime that the environment does not.
 func tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxProcessorCount))
+		runtime.GOMAXPROCS(min(max(runtime.GOMAXPROCS(0), minProcessorCount), maxProcessorCount))
 	}
 }

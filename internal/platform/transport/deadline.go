@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/platform/wakeup"
 )
 
 // lazyDeadline limits each read or each write of a socket to env.IdleTimeout. It sets
@@ -30,11 +29,11 @@ func (d *lazyDeadline) startOperation() error {
 	return d.setDeadline(time.Time{})
 }
 
-// setIfNear must run at each tick.
+// setIfNear must run every env.HeartbeatInterval.
 func (d *lazyDeadline) setIfNear() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if deadline := d.startedAt.Add(env.IdleTimeout); !d.startedAt.IsZero() && time.Until(deadline) <= wakeup.TickInterval {
+	if deadline := d.startedAt.Add(env.IdleTimeout); !d.startedAt.IsZero() && time.Until(deadline) <= env.HeartbeatInterval {
 		d.isSet = true
 		_ = d.setDeadline(deadline) // It fails only on a closed socket.
 	}

@@ -62,13 +62,11 @@ type link struct {
 	queuedBytes int
 	barrier     uint64
 	isDraining  bool
-	// queuedTick is the number of the tick in which the last frame was queued.
-	queuedTick int64
-	wakeWriter chan struct{}
+	wakeWriter  chan struct{}
 }
 
 func newLink(transport *Transport, id env.LinkID) *link {
-	l := &link{transport: transport, id: id, wakeWriter: make(chan struct{}, 1), queuedTick: wakeup.CountTicks()}
+	l := &link{transport: transport, id: id, wakeWriter: make(chan struct{}, 1)}
 	l.lifetime, l.fail = context.WithCancelCause(transport.lifetime)
 	return l
 }
@@ -185,19 +183,9 @@ func (l *link) enqueueFrame(frame []byte, barrier uint64) {
 	case l.queuedBytes > maxQueuedBytes:
 		l.fail(fmt.Errorf("the peer reads too slowly: more than %d bytes are queued", maxQueuedBytes))
 	default:
-		l.queue, l.queuedTick = append(l.queue, frame), wakeup.CountTicks()
+		l.queue = append(l.queue, frame)
 		l.barrier = max(l.barrier, barrier)
 		l.signalWriter()
-	}
-}
-
-// sendHeartbeatIfIdle must run at each tick. Any frame shows the peer as much as a heartbeat does.
-func (l *link) sendHeartbeatIfIdle() {
-	l.mutex.Lock()
-	idleTickCount := wakeup.CountTicks() - l.queuedTick
-	l.mutex.Unlock()
-	if l.session.Load() != nil && idleTickCount >= int64(env.HeartbeatInterval/wakeup.TickInterval) {
-		l.enqueueFrame(nil, 0)
 	}
 }
 
