@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -62,6 +63,23 @@ func WriteValue(name, value string) error {
 
 // IsIPv6Enabled reports whether a new interface can have an IPv6 address.
 func IsIPv6Enabled() bool { return readValue("ipv6/conf/default/disable_ipv6") == "0" }
+
+// IsIPv6RouterByDefault reports whether a new interface forwards IPv6, and ignores router advertisements.
+func IsIPv6RouterByDefault() bool {
+	return IsIPv6Enabled() && readValue("ipv6/conf/default/forwarding") == "1" && readValue("ipv6/conf/default/accept_ra") != "2"
+}
+
+// CountIPv6Routes returns the number of routes in all tables, or 0 on a kernel without IPv6.
+func CountIPv6Routes() int {
+	const routeColumn = 3
+	var buffer [128]byte
+	fields := strings.Fields(readFilePrefix("/proc/thread-self/net/rt6_stats", buffer[:]))
+	if len(fields) <= routeColumn {
+		return 0
+	}
+	count, _ := strconv.ParseUint(fields[routeColumn], 16, 31) // An unknown format counts as 0.
+	return int(count)
+}
 
 // EnableIPv4Forwarding writes nothing if forwarding is enabled.
 func EnableIPv4Forwarding() error {

@@ -189,9 +189,7 @@ func (p *Pair) configureHostEnd(addresses []netip.Addr) error {
 		requests = append(requests, newNeighborRequest(index, address, p.ContainerMAC),
 			newRequest("add the route", unix.RTM_NEWROUTE, unix.NLM_F_CREATE|unix.NLM_F_REPLACE, route))
 	}
-	// The host's end drops packets until the kernel has handled its carrier in the
-	// background. Since Linux 6.8, a query of the interface does that at once.
-	return p.host.Send(append(requests, newRequest("activate the interface", unix.RTM_GETLINK, 0, newLinkQuery(index)))...)
+	return p.host.Send(append(requests, newActivationRequest(index))...)
 }
 
 // EnsureHostSource lets a host without a global IPv6 address connect to containers.

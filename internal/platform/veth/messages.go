@@ -129,6 +129,12 @@ func newLinkUpRequest(index uint32) rtnetlink.Request {
 	return newRequest("set the interface up", unix.RTM_SETLINK, 0, newLinkHeader(index, unix.IFF_UP))
 }
 
+// newActivationRequest makes an interface transmit. It drops packets until the kernel has handled
+// its carrier in the background. Since Linux 6.8, a query of the interface does that at once.
+func newActivationRequest(index uint32) rtnetlink.Request {
+	return newRequest("activate the interface", unix.RTM_GETLINK, 0, newLinkQuery(index))
+}
+
 // newNoLinkLocalRequest prevents the automatic IPv6 address of an interface, and with
 // it duplicate address detection and router solicitations.
 func newNoLinkLocalRequest(index uint32) rtnetlink.Request {

@@ -96,27 +96,54 @@ func (p *Pair) IsCreated() bool { return p.hostEnd.index != 0 }
 
 // Create adds both interfaces, up and without an address. An mtu of 0 selects
 // that of the daemon's tunnel, or else of the host's default route. The error is EEXIST if either name is taken.
-func (p *Pair) Create(mtu uint32) (err error) {
+func (p *Pair) Create(mtu uint32) error {
 	if mtu == 0 {
 		mtu = p.findUplinkMTU()
 	}
-	describeEnd := func(name string, mac MAC, flags uint32) rtnetlink.Attributes {
-		// By default the kernel creates queues for every CPU, and then removes all but one.
-		return newLinkHeader(0, flags).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
-			AddUint32(unix.IFLA_NUM_TX_QUEUES, 1).AddUint32(unix.IFLA_NUM_RX_QUEUES, 1)
+	// This fails on a kernel without queueing disciplines.
+	if canAvoidRouteWalk(mtu) && p.createEnds(mtu, true) == nil {
+		return nil
 	}
-	peer := describeEnd(p.ContainerName, p.ContainerMAC, p.containerFlags).AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
-	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
-	err = p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: describeEnd(p.HostName, p.HostMAC, 0).Add(unix.IFLA_LINKINFO, information)})
-	if err == nil {
-		if err = p.activateEnds(); err != nil {
-			_, _ = p.Delete() // The first error is the cause.
-		}
-	}
-	if err != nil {
+	if err := p.createEnds(mtu, false); err != nil {
 		return fmt.Errorf("create the interface %s in %q and its peer %s: %w", p.ContainerName, p.Namespace.Path, p.HostName, err)
 	}
 	return nil
+}
+
+func (p *Pair) createEnds(mtu uint32, avoidsRouteWalk bool) error {
+	host := describeEnd(p.HostName, p.HostMAC, 0, mtu, 1)
+	if avoidsRouteWalk {
+		host = describeEnd(p.HostName, p.HostMAC, 0, mtuWithoutIPv6, 2)
+	}
+	peer := describeEnd(p.ContainerName, p.ContainerMAC, p.containerFlags, mtu, 1).
+		AddUint32(unix.IFLA_NET_NS_FD, uint32(p.Namespace.Descriptor))
+	information := newNested().AddString(unix.IFLA_INFO_KIND, "veth").Add(unix.IFLA_INFO_DATA, newNested().Add(vethInfoPeer, peer))
+	err := p.host.Send(rtnetlink.Request{Kind: unix.RTM_NEWLINK, Flags: createFlags, Payload: host.Add(unix.IFLA_LINKINFO, information)})
+	if err != nil {
+		return err
+	}
+	if avoidsRouteWalk {
+		err = p.activateEndsWithoutRouteWalk(mtu)
+	} else {
+		err = p.activateEnds()
+	}
+	if err != nil {
+		_, _ = p.Delete() // The first error is the cause.
+	}
+	return err
+}
+
+func describeEnd(name string, mac MAC, flags, mtu, transmitQueueCount uint32) rtnetlink.Attributes {
+	// By default the kernel creates queues for every CPU, and then removes all but one.
+	return newLinkHeader(0, flags).AddString(unix.IFLA_IFNAME, name).Add(unix.IFLA_ADDRESS, mac[:]).AddUint32(unix.IFLA_MTU, mtu).
+		AddUint32(unix.IFLA_NUM_TX_QUEUES, transmitQueueCount).AddUint32(unix.IFLA_NUM_RX_QUEUES, 1)
+}
+
+// newAliasRequest must precede newLinkUpRequest. An alias on an interface
+// that is up raises NETDEV_CHANGE, for which the kernel walks all IPv6 routes.
+func (p *Pair) newAliasRequest() rtnetlink.Request {
+	payload := newLinkHeader(p.hostEnd.index, 0).Add(unix.IFLA_IFALIAS, encodeAlias(p.Namespace.Reference))
+	return newRequest("set the alias", unix.RTM_SETLINK, 0, payload)
 }
 
 func (p *Pair) activateEnds() (err error) {
@@ -127,11 +154,9 @@ func (p *Pair) activateEnds() (err error) {
 	if err := p.prepareHostIPv6(p.hostEnd.forwardsIPv6); err != nil {
 		return err
 	}
-	// An alias on an interface that is up raises NETDEV_CHANGE, for which the kernel walks all IPv6 routes.
-	alias := newLinkHeader(p.hostEnd.index, 0).Add(unix.IFLA_IFALIAS, encodeAlias(p.Namespace.Reference))
 	// The host's end goes first, because getLink has made the kernel process its initial loss
 	// of carrier. Processing that for an interface that is up blocks all other ADDs for an RCU grace period.
-	if err := p.host.Send(newRequest("set the alias", unix.RTM_SETLINK, 0, alias), newLinkUpRequest(p.hostEnd.index)); err != nil {
+	if err := p.host.Send(p.newAliasRequest(), newLinkUpRequest(p.hostEnd.index)); err != nil {
 		return err
 	}
 	if index := p.hostEnd.peerIndex; p.hostEnd.supportsIPv6 {
