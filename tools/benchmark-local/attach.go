@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -34,15 +33,15 @@ func runAttachSuite(f *fixture) error {
 	}
 	// Neither a collection nor a growing descriptor table may delay the load.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	if err := cmp.Or(fdtable.ReserveSlots(8*burstCount), exec.Command("sh", "-ec", uplinkScript).Run()); err != nil {
+	if err := cmp.Or(fdtable.ReserveSlots(8*burstCount), runScript(uplinkScript)); err != nil {
 		return err
 	}
 	if _, err := startScanHost(f, "--install-routes", "all", "--masquerade"); err != nil {
 		return err
 	}
 	if f.isDualStack {
-		if output, err := exec.Command(filepath.Join(f.buildDirectories[0], "ringlet"), "block", "enable-ipv6", "fd00:32::/64", "--config", os.DevNull).CombinedOutput(); err != nil {
-			return fmt.Errorf("enable IPv6: %w: %s", err, output)
+		if err := f.enableIPv6(); err != nil {
+			return err
 		}
 	}
 	variants, shipped, err := f.selectAttachers()

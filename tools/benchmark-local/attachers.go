@@ -23,6 +23,9 @@ var defaultAttachers = []string{"empty", "netlink", "minimal", "ipam", "shipped"
 type sandbox struct {
 	id, path string
 	result   []byte
+	// number is unique to id in the host suite. If portProtocol is not empty, it selects a published port.
+	number       uint32
+	portProtocol string
 }
 
 // attacher is one way to connect a sandbox, or a floor of that.
@@ -86,6 +89,10 @@ func (f *fixture) newChain(name, buildDirectory string, records *ledger, plugins
 	runPlugin := func(command string, plugin pluginConfig, target *sandbox) ([]byte, error) {
 		config := maps.Clone(plugin)
 		config["cniVersion"], config["name"] = "1.0.0", networkName
+		if target.portProtocol != "" {
+			mapping := pluginConfig{"hostPort": 10000 + target.number%50000, "containerPort": 80, "protocol": target.portProtocol}
+			config["runtimeConfig"] = pluginConfig{"portMappings": []pluginConfig{mapping}}
+		}
 		if target.result != nil {
 			config["prevResult"] = json.RawMessage(target.result)
 		}

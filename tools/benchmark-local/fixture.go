@@ -17,7 +17,11 @@ import (
 	"ringlet/internal/testing/testbed/trace"
 )
 
-const setupTimeout = time.Minute
+const (
+	setupTimeout = time.Minute
+	// isolationVariable is set in the copy of this command that runIsolated starts.
+	isolationVariable = "BENCHMARK_IS_ISOLATED"
+)
 
 var addressBlock = netip.MustParsePrefix("10.32.0.0/12")
 
@@ -27,6 +31,8 @@ type fixture struct {
 	ctx context.Context
 	// diskRoot is on the measured disk, and runtimeRoot on tmpfs.
 	diskRoot, runtimeRoot string
+	// block, unless zero, is the part of addressBlock that startStandalone uses.
+	block netip.Prefix
 	// cleanups run in reverse order on Close.
 	cleanups []func() error
 }
@@ -55,8 +61,8 @@ func (f *fixture) Close() (err error) {
 
 // runIsolated repeats this command for one run of suite, in new mount, network and
 // PID namespaces. isDone is false only in that copy, which then runs the suite itself.
-func (f *fixture) runIsolated(suite string) (isDone bool, _ error) {
-	const isolationVariable = "BENCHMARK_IS_ISOLATED"
+// flags override those of this command.
+func (f *fixture) runIsolated(suite string, flags ...string) (isDone bool, _ error) {
 	if os.Geteuid() != 0 {
 		fmt.Println("skipped: this suite requires root")
 		return true, nil
@@ -65,7 +71,7 @@ func (f *fixture) runIsolated(suite string) (isDone bool, _ error) {
 		return false, nil
 	}
 	wrapper := []string{"--mount", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", `"$@"; exit $?`, "sh"}
-	command := exec.CommandContext(f.ctx, "unshare", slices.Concat(wrapper, os.Args, []string{"--suites", suite, "--runs", "1"})...)
+	command := exec.CommandContext(f.ctx, "unshare", slices.Concat(wrapper, os.Args, []string{"--suites", suite, "--runs", "1"}, flags)...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolationVariable+"=1"), os.Stdout, os.Stderr
 	return true, command.Run()
 }

@@ -16,12 +16,12 @@ import (
 	flag "github.com/spf13/pflag"
 )
 
-const allSuites = "socket,etcd,plugin,cni,attach,burst,late,interfaces,operations,ring,scan,gate,idle"
+const allSuites = "socket,etcd,plugin,cni,attach,burst,late,interfaces,operations,ring,scan,gate,idle,host"
 
 var suites = map[string]func(*fixture) error{
 	"socket": runSocketSuite, "etcd": runEtcdSuite, "plugin": runPluginSuite, "cni": runCNISuite, "burst": runBurstSuite, "late": runLateSuite,
 	"interfaces": runInterfacesSuite, "operations": runOperationsSuite, "ring": runRingSuite, "idle": runIdleSuite, "scan": runScanSuite,
-	"attach": runAttachSuite, "gate": runGateSuite,
+	"attach": runAttachSuite, "gate": runGateSuite, "host": runHostSuite,
 }
 
 type options struct {
@@ -32,6 +32,8 @@ type options struct {
 	siteRoundTrip, duration time.Duration
 	isDiskBusy              bool
 	namespaceCount          int
+	// scenarioNames is a list with commas, so that a later flag replaces it.
+	scenarioNames string
 	// The rest configures the attach suite.
 	attacherNames             []string
 	runningCounts, startRates []int
@@ -59,6 +61,7 @@ func main() {
 	flag.IntSliceVar(&settings.startRates, "rates", []int{0, 50, 500}, "`starts` per second in the attach suite; 0 is one at a time")
 	flag.StringVar(&settings.networkConfigPath, "network-config", "packaging/10-pods.conflist", "`path` of the shipped network configuration")
 	flag.BoolVar(&settings.isDualStack, "ipv6", false, "give each container of the attach suite both families")
+	flag.StringVar(&settings.scenarioNames, "scenarios", allScenarios, "`names` of the host suite's scenarios")
 	flag.Parse()
 	if *echoPath != "" {
 		log.Fatal(serveEcho(*echoPath, settings.directory))
@@ -84,6 +87,8 @@ func runSuite(ctx context.Context, settings options, name string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Println("#", name)
+	if os.Getenv(isolationVariable) == "" {
+		fmt.Println("#", name)
+	}
 	return errors.Join(run(f), f.Close())
 }

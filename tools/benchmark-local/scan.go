@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -74,7 +75,7 @@ func (f *fixture) startStandalone(buildDirectory, runtimeDirectory string, daemo
 		return 0, err
 	}
 	common := []string{"--config", os.DevNull, "--runtime-dir", runtimeDirectory}
-	processID, err = f.startProcess(ringletPath, slices.Concat([]string{"daemon", "--cidr", addressBlock.String(), "--listen", "127.0.0.1:0",
+	processID, err = f.startProcess(ringletPath, slices.Concat([]string{"daemon", "--cidr", cmp.Or(f.block, addressBlock).String(), "--listen", "127.0.0.1:0",
 		"--key-file", keyPath, "--data-dir", filepath.Join(f.diskRoot, "data")}, common, daemonFlags)...)
 	if err != nil {
 		return 0, err
