@@ -81,6 +81,8 @@ type AllocationRequest struct {
 	IsConfigured bool `json:"configured,omitempty"`
 	// IsImported lets garbage collection release the allocation once its container is gone.
 	IsImported bool `json:"imported,omitempty"`
+	// PodUID comes from the header of package poduid.
+	PodUID string `json:"-"`
 	Attributes
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -69,13 +70,21 @@ func (app *application) newAllocationsCommand() *cobra.Command {
 }
 
 func (app *application) newLookupCommand() *cobra.Command {
-	return &cobra.Command{
+	var timeText string
+	command := &cobra.Command{
 		Use: "lookup IP", Short: "Find the host and the container of an address, from any host",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address, err := ipaddress.Parse(arguments[0])
 			if err != nil {
 				return err
+			}
+			if command.Flags().Changed("at") {
+				at, err := parseTime(timeText, time.Local)
+				if err != nil {
+					return err
+				}
+				return app.searchHistory(command.Context(), api.HistoryRequest{Address: address, At: at})
 			}
 			result, err := postAndPrint(command.Context(), app, api.LookupPath, api.LookupRequest{Address: address}, printLookupResult)
 			if result.State == api.AddressUnknown {
@@ -84,6 +93,8 @@ func (app *application) newLookupCommand() *cobra.Command {
 			return err
 		},
 	}
+	command.Flags().StringVar(&timeText, "at", "", "find the holder at this `time`: RFC 3339, or a local date and time")
+	return command
 }
 
 func printLookupResult(text *printer, result api.LookupResult) {

@@ -89,7 +89,8 @@ func (app *application) newRootCommand() *cobra.Command {
 		}
 	}
 	addGroup("Setup", daemonCommand, app.newKeygenCommand(), app.newKeyCommand(), app.newInitCommand(), app.newImportCommand())
-	addGroup("Addresses", app.newAllocateCommand(), app.newReleaseCommand(), app.newAllocationsCommand(), app.newLookupCommand())
+	addGroup("Addresses", app.newAllocateCommand(), app.newReleaseCommand(), app.newAllocationsCommand(), app.newLookupCommand(),
+		app.newHistoryCommand(), app.newExplainCommand())
 	addGroup("Address plan", app.newPlanCommands()...)
 	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand(), app.newMapCommand(), app.newCheckCommand())
 	addGroup("Maintenance", append(app.newRuntimesCommands(),

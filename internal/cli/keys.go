@@ -39,7 +39,7 @@ func (app *application) newKeyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "key", Short: "Rotate the cluster key without downtime",
 		Long: "Rotate the cluster key without downtime. Make one new key with `ringlet keygen FILE`,\n" +
-			"then finish each step on every host before the next:\n\n" +
+			"then finish each step on every host before the next, as `ringlet key status` shows:\n\n" +
 			"  1. ringlet key add NEW_FILE\n  2. ringlet key use NEW_FINGERPRINT\n  3. ringlet key remove OLD_FINGERPRINT",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
@@ -63,7 +63,7 @@ func (app *application) newKeyCommand() *cobra.Command {
 	addEdit("add FILE", "Also accept the keys in FILE", addKeys)
 	addEdit("use FINGERPRINT", "Present an accepted key to peers", promoteKey)
 	addEdit("remove FINGERPRINT", "Stop accepting a key", removeKey)
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(app.newKeyStatusCommand(), &cobra.Command{
 		Use: "list", Short: "List the fingerprints in the key file", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			keys, err := clusterkey.ReadFile(path)

@@ -99,11 +99,21 @@ func printSites(text *printer, sites []api.Site) {
 		sites = append(slices.Clone(sites), total)
 	}
 	text.printRow()
-	text.printRow("SITE", "HOSTS", "UNREACHABLE", "ADDRESSES", "SHARE", "FREE", "STRANDED")
+	text.printRow("SITE", "HOSTS", "UNREACHABLE", "ADDRESSES", "SHARE", "IN USE", "FREE", "STRANDED")
 	for _, site := range sites {
 		text.printRow(site.Name, formatCount(site.MemberCount), formatCount(site.UnreachableCount),
-			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount), formatFreeEstimate(site), formatCount(site.StrandedCount))
+			formatCount(site.OwnedCount), formatShare(site.OwnedCount, total.OwnedCount),
+			formatUsedShare(site), formatFreeEstimate(site), formatCount(site.StrandedCount))
 	}
+}
+
+// formatUsedShare leaves out the stranded addresses, whose use is unknown.
+func formatUsedShare(site api.Site) string {
+	reachableCount := site.OwnedCount - site.StrandedCount
+	if site.IsFreeUnknown || reachableCount <= 0 {
+		return "unknown"
+	}
+	return "~" + formatShare(max(0, reachableCount-site.FreeEstimate), reachableCount)
 }
 
 func formatFreeEstimate(site api.Site) string {

@@ -58,6 +58,7 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
+	allocation.PodUID = body.PodUID
 	allocation.Kind = container.SelectAPIKind(id, body.IsImported)
 	if remote, isRemote := caller.(server.Caller); isRemote {
 		allocation.AwaitDelivery = remote.AwaitDelivery
@@ -69,6 +70,7 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 		}
 		if err != nil {
 			i.metrics.RecordAllocation(0, false, err)
+			i.history.Diagnoser.RecordStart(&allocation, request.Delays{}, err)
 			return reply, err
 		}
 	}

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"net"
+	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
+	"ringlet/internal/protocol/timeline"
 	"ringlet/internal/protocol/view"
 )
 
@@ -14,6 +16,7 @@ func (i *instance) getDriverState() command.DriverState {
 	var abandoned api.Overview
 	i.store.Abandoned.AddConflicts(&abandoned, i.node)
 	state := command.DriverState{HasImported: i.importHost.HasImported(), HasConflicts: len(abandoned.Conflicts) > 0, Kernel: i.buildKernelReport()}
+	state.KeyFingerprints = i.keys.Load().ListFingerprints()
 	for _, problem := range i.rejections.ListRecentExcept(i.node.Overlay.IsUnrelatedDialer) {
 		remoteHost, _, _ := net.SplitHostPort(problem.Endpoint)
 		state.Refusals = append(state.Refusals, audit.Refusal{Endpoint: remoteHost, Message: problem.Message})
@@ -23,6 +26,10 @@ func (i *instance) getDriverState() command.DriverState {
 
 func (i *instance) checkFleet(api.Empty) (api.CheckResult, error) {
 	return awaitLoop(i, api.OperationTimeout, i.commands.Auditor.Check)
+}
+
+func (i *instance) surveyKeys(api.Empty) (api.KeyStatus, error) {
+	return awaitLoop(i, api.OperationTimeout, i.commands.Auditor.SurveyKeys)
 }
 
 func (i *instance) measureUsage(api.Empty) (api.Usage, error) {
@@ -41,6 +48,26 @@ func (i *instance) lookupAddress(request api.LookupRequest) (api.LookupResult, e
 		return api.LookupResult{}, view.ConvertRequestError(err)
 	}
 	return awaitLoop(i, api.OperationTimeout, func(done func(api.LookupResult, error)) { i.commands.Auditor.LookupOffset(offset, done) })
+}
+
+func (i *instance) searchHistory(request api.HistoryRequest) (api.History, error) {
+	now := time.Now()
+	if err := request.Validate(now); err != nil {
+		return api.History{}, err
+	}
+	filter := timeline.Filter{Name: request.Name}
+	if !request.At.IsZero() {
+		filter.At = timeline.ConvertTime(request.At)
+	}
+	if request.Address.IsValid() {
+		var err error
+		if filter.Offset, err = i.convertAddress(request.Address); err != nil {
+			return api.History{}, err
+		}
+	}
+	return awaitLoop(i, api.OperationTimeout, func(done func(api.History, error)) {
+		i.history.Searcher.Search(filter, timeline.ConvertTime(now), done)
+	})
 }
 
 func (i *instance) clearConflicts(api.Empty) (api.ClearConflictsResult, error) {

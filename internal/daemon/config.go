@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/runtime/history"
 	"ringlet/internal/runtime/routes"
 )
 
@@ -48,6 +49,7 @@ type Config struct {
 	ReuseDelay         time.Duration
 	// FenceHook is disabled if its Path is empty.
 	FenceHook fencehook.Hook
+	History   history.Limits
 	// HistoryHandler, which may block or be nil, receives a record of each allocation and release.
 	HistoryHandler slog.Handler
 	// FlushHistory, unless nil, writes the records that HistoryHandler has buffered.
@@ -71,6 +73,7 @@ func (c *Config) validateValues() error {
 	problems := []error{
 		api.ValidateText("--name", c.Name, maxNameBytes),
 		c.getRoutesConfig().Validate(),
+		c.History.Validate(),
 	}
 	if strings.HasPrefix(strings.TrimSpace(c.Name), "#") {
 		problems = append(problems, fmt.Errorf("--name %q starts with \"#\", so an inventory would read it as a comment; choose another name", c.Name))

@@ -142,6 +142,7 @@ func (d *Daemon) ReloadKeys() (clusterkey.Keyring, error) {
 		return nil, err
 	}
 	d.keys = keys
+	current.keys.Store(&keys)
 	current.loop.Post(current.node.Founder.DeleteUsedToken)
 	d.logger.Info("reloaded the keys", "fingerprints", keys.ListFingerprints())
 	return keys, nil
@@ -209,6 +210,7 @@ func (d *Daemon) startServers() error {
 // shutDown stops the servers and the instance. A non-empty archiveReason makes
 // the next start join as a new host.
 func (d *Daemon) shutDown(archiveReason string) error {
+	d.current.Load().history.CopyLastEvents(d.current.Load().lifetime)
 	d.stopAllServers()
 	return d.current.Load().shutDown(archiveReason)
 }

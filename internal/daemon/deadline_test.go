@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/cleanup"
+	"ringlet/internal/runtime/history"
 	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/crashfs"
 )
@@ -48,6 +49,7 @@ func startUnconnectedInstance(t *testing.T, cidr string) (*instance, *crashfs.Fi
 	i.environment = newEnvironment(i.loop, store, logger)
 	i.node = node.New(node.Config{Name: "a-1", Site: "a", Block: config.Block, SyncLog: i.syncLog}, i.environment, nil)
 	i.requests = i.newRequestService()
+	i.history = &history.Service{Diagnoser: history.NewDiagnoser(logger, nil)}
 	require.NoError(t, store.Replay(i.node.Restore))
 	i.runtimes.cleanup = cleanup.Open(t.Context(), i.node.Allocator, cleanup.Config{RuntimeDirectory: t.TempDir(), Logger: logger})
 	_, err = runOperation(i, func(done func(api.Empty, error)) {

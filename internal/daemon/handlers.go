@@ -34,6 +34,8 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.RecoverPath:        newOperationHandler(d, (*instance).takeRecoveryStep),
 		api.RecoverPollPath:    newOperationHandler(d, (*instance).pollForRecovery),
 		api.LookupPath:         newOperationHandler(d, (*instance).lookupAddress),
+		api.HistoryPath:        newOperationHandler(d, (*instance).searchHistory),
+		api.KeyStatusPath:      newOperationHandler(d, (*instance).surveyKeys),
 		api.CheckPath:          newOperationHandler(d, (*instance).checkFleet),
 		api.ConnectivityPath:   newOperationHandler(d, (*instance).checkConnectivity),
 		api.UsagePath:          newOperationHandler(d, (*instance).measureUsage),

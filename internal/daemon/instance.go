@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -50,6 +51,7 @@ type instance struct {
 	environment *env.Environment
 	store       *savedstate.State
 	transport   *transport.Transport
+	keys        atomic.Pointer[clusterkey.Keyring]
 	advertised  advertise.Selector
 	node        *node.Node
 	requests    *request.Service
@@ -57,6 +59,7 @@ type instance struct {
 	routeWatch  routeWatch
 	runtimes    runtimes
 	fenceHook   *fencing.Runner
+	history     *history.Service
 
 	routeInstaller routes.Reconciler
 
@@ -93,6 +96,7 @@ func startInstance(config *Config, logger *slog.Logger, requestMetrics *metrics.
 			Configured: config.Advertise, Seeds: config.Seeds, DataDirectory: config.Storage.DataDirectory, Route: route,
 		},
 	}
+	i.keys.Store(&keys)
 	i.lifetime, i.cancel = context.WithCancel(context.Background())
 	i.environment = newEnvironment(i.loop, store, logger)
 	if err := i.startComponents(keys); err != nil {
@@ -173,7 +177,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.watchRoutes()
 	i.openCleanupQueue()
 	i.startScanner()
-	i.startHistory()
+	i.startAllocationLog()
 	history.LogRingChanges(i.lifetime, i.node.Replica, i.logger)
 	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
 	if err = i.node.Start(i.store.VerifyRestore(progress, i.node.CountMembers() > 1)); err == nil {
@@ -187,6 +191,8 @@ func (i *instance) startNode(progress verification.Progress) error {
 	for _, notice := range servicecidrs.DescribeOverlaps(i.node.Replica, i.config.ServiceCIDRs) {
 		i.logger.Error(notice)
 	}
+	historyStore := history.NewStore(i.config.Storage.DataDirectory, i.config.History)
+	i.history = history.StartService(i.environment, i.node, historyStore, i.runInBackground)
 	i.importHost.LoadState()
 	i.resumeLeave()
 	return nil
@@ -205,6 +211,9 @@ func (i *instance) shutDown(archiveReason string) error {
 		i.transport.Shutdown()
 	}
 	i.goroutines.Wait()
+	if i.history != nil {
+		i.history.Close()
+	}
 	if archiveReason != "" {
 		return i.store.ArchiveState(archiveReason)
 	}

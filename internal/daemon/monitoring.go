@@ -50,8 +50,8 @@ func (d *Daemon) serveMetrics(request *fasthttp.RequestCtx) error {
 	return err
 }
 
-// startHistory must precede the first request.
-func (i *instance) startHistory() {
+// startAllocationLog must precede the first request.
+func (i *instance) startAllocationLog() {
 	handler := i.config.HistoryHandler
 	if handler == nil || !handler.Enabled(i.lifetime, slog.LevelInfo) {
 		return

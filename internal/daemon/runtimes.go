@@ -154,8 +154,11 @@ func (i *instance) allocateWithReplacement(allocation request.Allocation) (reque
 	deadline := time.Now().Add(cleanup.FlowDeletionTimeout)
 	result, err := i.requests.Allocate(allocation)
 	if err == nil {
+		waitStart := time.Now()
 		i.runtimes.cleanup.AwaitFlowDeletion(result.Allocation, deadline)
+		result.Delays.AddGateWait(time.Since(waitStart))
 	}
+	i.history.Diagnoser.RecordStart(&allocation, result.Delays, view.ConvertRequestError(err))
 	return result, err
 }
 

@@ -110,6 +110,8 @@ func TestFenceHookReportsOnlyListedMachines(t *testing.T) {
 
 // listSelectors returns the series that the PromQL in text selects. ringlet_site is a label.
 func listSelectors(text string) []string {
+	// A matcher with a dashboard variable selects no fixed series.
+	text = regexp.MustCompile(`\{[^{}]*=~\\"\$(site|host)\\"\}`).ReplaceAllString(text, "")
 	return slices.DeleteFunc(regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(text, -1), func(name string) bool { return name == "ringlet_site" })
 }
 

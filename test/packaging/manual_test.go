@@ -99,6 +99,15 @@ func TestRunbookNamesEveryAlert(t *testing.T) {
 	require.ElementsMatch(t, alerts, listMatches(t, "`(Ringlet\\w+)`", readManualPage(t, "runbook.md")))
 }
 
+func TestEveryAlertLinksToAHeadingOfTheManual(t *testing.T) {
+	rules := readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml"))
+	links := regexp.MustCompile(`runbook_url: file:///usr/share/doc/ringlet/docs/(\S+)#(\S+)`).FindAllStringSubmatch(rules, -1)
+	require.Len(t, links, len(listMatches(t, `alert: (\w+)`, rules)))
+	for _, link := range links {
+		require.Regexp(t, `(?im)^#+ `+regexp.MustCompile("-").ReplaceAllString(link[2], ".")+`\??$`, readManualPage(t, link[1]))
+	}
+}
+
 func TestReferenceMatchesTheExecutable(t *testing.T) {
 	ringlet := buildDaemon(t)
 

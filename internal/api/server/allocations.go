@@ -9,6 +9,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/poduid"
 )
 
 // AllocationService is the durable store behind the allocation routes. Its
@@ -72,6 +73,9 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	}
 	if err := body.Validate(); err != nil {
 		return err
+	}
+	if podUID := request.Request.Header.Peek(poduid.Header); poduid.IsValid(string(podUID)) {
+		body.PodUID = string(podUID)
 	}
 	allocation, err := service.Allocate(id, body, GetCaller(request))
 	if err != nil {

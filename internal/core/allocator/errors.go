@@ -43,7 +43,7 @@ func (a *Allocator) explainHold(reason hold.Reason, offset block.Offset) error {
 		role := describeReserved(address, a.Plan().FindEntry(offset).Block)
 		return fmt.Errorf("%w: %s is %s", ErrReserved, address, role)
 	case reason == hold.Allocated:
-		return fmt.Errorf("%w: %q holds %s", ErrAddressInUse, a.byOffset[offset].ID, address)
+		return fmt.Errorf("%w: %q holds %s%s", ErrAddressInUse, a.byOffset[offset].ID, address, formatHolderName(a.byOffset[offset].Name))
 	case reason == hold.Shared:
 		reservation, _ := a.Plan().LookupReservation(offset)
 		return fmt.Errorf("%w: %s was found on an interface of a host, "+
@@ -98,12 +98,20 @@ const unallocatedHolder = "an interface without an allocation"
 
 // RemoteHolderError is the ErrAddressInUse of an address that another host has allocated.
 type RemoteHolderError struct {
-	ID, HostName string
-	Address      netip.Addr
+	ID, Name, HostName string
+	Address            netip.Addr
 }
 
 func (e *RemoteHolderError) Error() string {
-	return fmt.Sprintf("%v: %q on host %q holds %s", ErrAddressInUse, e.ID, e.HostName, e.Address)
+	return fmt.Sprintf("%v: %q on host %q holds %s%s", ErrAddressInUse, e.ID, e.HostName, e.Address, formatHolderName(e.Name))
+}
+
+// formatHolderName returns the end of a message about an allocation with the given name, which may be empty.
+func formatHolderName(name string) string {
+	if name == "" {
+		return ""
+	}
+	return fmt.Sprintf(" for %q", name)
 }
 
 func (e *RemoteHolderError) Unwrap() error { return ErrAddressInUse }

@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/history"
 )
 
 // waitTimeout is generous, because tests assert outcomes and not speed.
@@ -50,8 +51,8 @@ func NewHost(t testing.TB, name, cidr string, seeds ...*Host) *Host {
 	site, _, _ := strings.Cut(name, "-")
 	host := &Host{t: t, Config: daemon.Config{
 		Name: name, Site: site, MachineID: directory, Listen: drawListenAddress(), KeyFile: filepath.Join(directory, "key"), ReuseDelay: node.DefaultReuseDelay,
-		InitListenDuration: time.Millisecond,
-		Storage:            storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run"), LocationDirectory: directory},
+		InitListenDuration: time.Millisecond, History: history.DefaultLimits,
+		Storage: storage.Options{DataDirectory: filepath.Join(directory, "data"), RuntimeDirectory: filepath.Join(directory, "run"), LocationDirectory: directory},
 	}}
 	t.Cleanup(func() {
 		defer os.RemoveAll(directory)

@@ -9,6 +9,8 @@ import (
 var (
 	_ = defineLabeledGauge("build_info", "Always 1. The label has the daemon's version.", "version",
 		func(o *api.Overview) map[string]int { return map[string]int{o.Version: 1} })
+	_ = defineLabeledGauge("host_info", "Always 1. The label has the host's own site.", "ringlet_site",
+		func(o *api.Overview) map[string]int { return map[string]int{o.Site: 1} })
 	_ = defineLabeledGauge("state", "Always 1. The label has the host's state.", "state",
 		func(o *api.Overview) map[string]int { return map[string]int{o.State: 1} })
 	_ = defineFlag("serving", "1 once the host has joined.",

@@ -35,8 +35,9 @@ type Self struct {
 	// HasImported means that the host has claimed all its existing allocations.
 	HasImported bool
 	// HasConflicts means that the host has a conflict alarm.
-	HasConflicts bool
-	Kernel       api.KernelReport
+	HasConflicts    bool
+	Kernel          api.KernelReport
+	KeyFingerprints []string
 }
 
 // Refusal is a link that either side has refused in the last minute. The daemon at its other end runs, but gets no poll.

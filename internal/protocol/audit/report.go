@@ -48,7 +48,8 @@ type pollRequest struct {
 	SnapshotID uint64      `cbor:"32,keyasint,omitempty"`
 	Bounds     *ringBounds `cbor:"33,keyasint,omitempty"`
 	// Probe is a step of a connectivity check.
-	Probe *ProbeRequest `cbor:"50,keyasint,omitempty"`
+	Probe     *ProbeRequest `cbor:"50,keyasint,omitempty"`
+	NeedsKeys bool          `cbor:"60,keyasint,omitempty"`
 }
 
 func (r *pollRequest) isFirstCheckPass() bool { return r.NeedsSets && r.NeedsHashes }
@@ -92,6 +93,8 @@ type report struct {
 	Probe *ProbeReport `cbor:"50,keyasint,omitempty"`
 	// RouteProblems accompanies the first pass of a check.
 	RouteProblems []string `cbor:"51,keyasint,omitempty"`
+	// KeyFingerprints answers NeedsKeys, unless the daemon is too old.
+	KeyFingerprints []string `cbor:"60,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -157,6 +160,9 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.isFirstCheckPass() && a.dataPlane.ListProblems != nil {
 		answer.RouteProblems = a.dataPlane.ListProblems()
+	}
+	if request.NeedsKeys {
+		answer.KeyFingerprints = self.KeyFingerprints
 	}
 	if request.NeedsFleetView {
 		answer.Fleet, answer.Refusals = a.buildFleetView(self), self.Refusals

@@ -256,7 +256,10 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 			pending.retainingNode = from
 		}
 		if containerID, isHeld := holders[pending.Offset]; isHeld && isCurrent && pending.askedNode == from {
-			pending.failure = &allocator.RemoteHolderError{ID: containerID, HostName: hostName, Address: c.host.State.Plan().ToAddress(pending.Offset)}
+			pending.failure = &allocator.RemoteHolderError{
+				ID: containerID, Name: reply.HolderNames[pending.Offset], HostName: hostName,
+				Address: c.host.State.Plan().ToAddress(pending.Offset),
+			}
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			c.host.Counters.Increment("claims.redirected")
 			pending.redirect = moved

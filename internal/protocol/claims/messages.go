@@ -60,6 +60,8 @@ type claimReply struct {
 	Retained []block.Offset `cbor:"10,keyasint,omitempty"`
 	// Proof is the only content of a further reply to a claim whose sender holds the address too.
 	Proof *duplicates.Proof `cbor:"11,keyasint,omitempty"`
+	// HolderNames has the names of those containers of Held that have one.
+	HolderNames map[block.Offset]string `cbor:"20,keyasint,omitempty"`
 }
 
 type addressHolder struct {

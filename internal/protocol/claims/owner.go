@@ -72,10 +72,14 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 	request = o.repeatRefusals(from, request) // Another copy may have overtaken one that waited for a scan.
 	reply := claimReply{RequestSentAt: request.SentAt}
 	var free block.Set
+	reply.HolderNames = map[block.Offset]string{}
 	for index, address := range request.Addresses {
 		register := o.host.State.Ring().Lookup(address.Offset)
 		if holder, isHeld := o.host.Allocator.LookupHolder(address.Offset); isHeld {
 			reply.Held = append(reply.Held, addressHolder{Offset: address.Offset, ContainerID: holder})
+			if allocation, _ := o.host.Allocator.LookupOffset(address.Offset); allocation.Name != "" {
+				reply.HolderNames[address.Offset] = allocation.Name
+			}
 			o.refusals.addRefusal(request.getKey(index), refusal{holder, request.SentAt})
 			if address.ContainerID != "" {
 				o.host.Owner.RecordRemoteHolder(address.Offset, findHostName(o.host, from), address.ContainerID)

@@ -31,7 +31,8 @@ type DriverState struct {
 	HasConflicts bool
 	Kernel       api.KernelReport
 	// Refusals lists the peers that have recently failed to authenticate.
-	Refusals []audit.Refusal
+	Refusals        []audit.Refusal
+	KeyFingerprints []string
 }
 
 // Driver is the daemon or the simulator.
@@ -68,7 +69,8 @@ func (r *Runner) describeSelf() audit.Self {
 	peer, state := r.node.Peer(), r.driver.GetState()
 	self := audit.Self{
 		Node: peer.Node, Incarnation: peer.Incarnation, Host: api.Host{Name: peer.Name, Site: peer.Site}, HasImported: state.HasImported, Kernel: state.Kernel, Refusals: state.Refusals,
-		HasConflicts: state.HasConflicts || len(r.node.Ownership.ListConflicts()) > 0 || r.node.Overlay.ExplainForeignCluster() != "",
+		HasConflicts:    state.HasConflicts || len(r.node.Ownership.ListConflicts()) > 0 || r.node.Overlay.ExplainForeignCluster() != "",
+		KeyFingerprints: state.KeyFingerprints,
 	}
 	if id := r.node.Membership.Self(); !id.IsZero() {
 		self.Host.ID = id.String()

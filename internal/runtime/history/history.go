@@ -1,4 +1,4 @@
-// Package history logs each allocation and release, and each change of the ring.
+// Package history logs and stores each allocation, release and refused or late start.
 package history
 
 import (
@@ -31,6 +31,8 @@ type Writer struct {
 	Allocator    *allocator.Allocator
 	Loop         *eventloop.Loop
 	CountDropped func(lineCount int)
+
+	events *allocator.EventQueue
 }
 
 // Start must precede the first request. Its result is closed once Loop has stopped and the last line is written.
@@ -43,7 +45,8 @@ func (w *Writer) Start() <-chan struct{} {
 		default:
 		}
 	})
-	held := w.Allocator.RecordEvents(func() { timer.Reset(batchDelay) })
+	var held []allocator.Allocation
+	w.events, held = w.Allocator.RecordEvents(func() { timer.Reset(batchDelay) })
 	isWritten := make(chan struct{})
 	go func() {
 		defer close(isWritten)
@@ -81,7 +84,7 @@ func AwaitLogOutput(isWritten <-chan struct{}) {
 func (w *Writer) logEvents(endTime time.Duration) int {
 	buffer := make([]allocator.Event, batchSize)
 	for {
-		events, waitingCount, droppedCount := w.Allocator.TakeEvents(buffer, endTime)
+		events, waitingCount, droppedCount := w.events.TakeEvents(buffer, endTime)
 		if droppedCount > 0 {
 			w.CountDropped(droppedCount)
 			slog.New(w.Handler).Warn("dropped allocation lines because the log destination is too slow", "count", droppedCount)

@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fastjson"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/api/poduid"
 	"ringlet/internal/api/sendtime"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -46,6 +47,7 @@ func (c *invocation) notifyDaemon() error {
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
 	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\n" + sendtime.Header + ": " + sendtime.FormatNow() +
+		poduid.FormatHeader(findArgument(c.getenv("CNI_ARGS"), "K8S_POD_UID")) +
 		"\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
 	for {
 		startTime := time.Now()

@@ -17,7 +17,7 @@ apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
 metadata: {name: ringlet, namespace: {{ .Release.Namespace }}, labels: {{ toJson .Values.monitoring.labels }}}
 spec:
-  {{- .Files.Get "files/alerts.yml" | nindent 2 }}
+  {{- .Files.Get "files/alerts.yml" | replace "file:///usr/share/doc/ringlet/docs" (trimSuffix "/" (.Values.monitoring.manualURL | default "file:///usr/share/doc/ringlet/docs")) | nindent 2 }}
 {{- end }}
 {{- with .Values.monitoring.dashboardLabels }}
 ---

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestParseTimeReadsRFC3339AndLocalTimes(t *testing.T) {
+	location, expected := time.FixedZone("", 2*3600), time.Date(2027, 1, 5, 7, 14, 0, 0, time.UTC)
+	for _, text := range []string{
+		"2027-01-05T07:14:00Z", "2027-01-05t07:14:00.000z", "2027-01-05T08:14+01:00", "2027-01-05 08:14:00+01:00",
+		"2027-01-05 09:14", " 2027-01-05T09:14:00\n", "2027-01-05 09:14:00.000",
+	} {
+		parsed, err := parseTime(text, location)
+		require.NoError(t, err)
+		require.True(t, expected.Equal(parsed), "%q is %s", text, parsed)
+	}
+	for _, text := range []string{"", "2027-01-05", "09:14", "05/01/2027 09:14", "0001-01-01T00:00:00Z"} {
+		_, err := parseTime(text, location)
+		require.ErrorContains(t, err, "is not a time such as", text)
+	}
+}
+
+func FuzzParseTime(f *testing.F) {
+	f.Add("2027-01-05 09:14")
+	f.Fuzz(func(t *testing.T, text string) {
+		if parsed, err := parseTime(text, time.UTC); err == nil {
+			require.False(t, parsed.IsZero())
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package timeline
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+)
+
+const searchedOffset = 9
+
+func encodeSegment(end Time, events ...Event) []byte {
+	return (&Batch{End: end, Events: events, HostName: "a-1"}).Encode()
+}
+
+func newOwnership(kind EventKind, at Time, recordVersion uint64) Event {
+	return Event{Kind: kind, Time: at, Offset: 8, End: 16, RecordVersion: recordVersion}
+}
+
+func newAllocation(kind EventKind, at Time, id string) Event {
+	return Event{Kind: kind, Time: at, Offset: searchedOffset, Container: Container{ID: id}}
+}
+
+// searchSegments treats the segments as those of successive hosts, of which only the last still runs.
+func searchSegments(t testing.TB, filter Filter, segments ...[]byte) api.History {
+	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	merged := newMerger()
+	for index, data := range segments {
+		found := searchSegment(data, filter)
+		found.Segment.Source.Node, found.IsCurrent = hostid.Node(index), index == len(segments)-1
+		merged.addMatches(&found)
+	}
+	return merged.buildHistory(filter, block.NewPlan(addresses), 1000)
+}
+
+func newThreeOwners() [][]byte {
+	return [][]byte{
+		encodeSegment(300, newOwnership(Gained, 100, 0), newAllocation(Allocated, 110, "first"),
+			newAllocation(Released, 120, ""), newOwnership(Lost, 200, 2)),
+		encodeSegment(500, newOwnership(Gained, 210, 2), newAllocation(Allocated, 220, "second"),
+			newAllocation(Released, 230, ""), newOwnership(Lost, 400, 3)),
+		encodeSegment(900, newOwnership(Gained, 410, 3), newAllocation(Allocated, 420, "third")),
+	}
+}
+
+func TestGrantsInTransitAreNoGaps(t *testing.T) {
+	history := searchSegments(t, Filter{Offset: searchedOffset}, newThreeOwners()...)
+	require.True(t, history.IsComplete)
+	require.Equal(t, Time(100).ToUTC(), history.RecordedSince)
+	require.Len(t, history.Allocations, 3)
+	require.Equal(t, api.AllocationHeld, history.Allocations[2].State)
+}
+
+func TestLostHistoryOfAnOwnerIsAGap(t *testing.T) {
+	segments := newThreeOwners()
+	history := searchSegments(t, Filter{Offset: searchedOffset}, segments[0], segments[2])
+	require.False(t, history.IsComplete)
+	require.Equal(t, []api.Interval{{Start: Time(200).ToUTC(), End: Time(410).ToUTC()}}, history.Gaps)
+	for at, isComplete := range map[Time]bool{99: false, 115: true, 150: true, 225: false, 415: true, 1000: true} {
+		history := searchSegments(t, Filter{Offset: searchedOffset, At: at}, segments[0], segments[2])
+		require.Equal(t, isComplete, history.IsComplete, "at %d", at)
+	}
+}
+
+func TestAllocationOnASilentHostHasAnUnknownEnd(t *testing.T) {
+	history := searchSegments(t, Filter{Offset: searchedOffset}, newThreeOwners()[2], nil)
+	require.Equal(t, api.AllocationUnknown, history.Allocations[0].State)
+	require.Equal(t, []api.Interval{{Start: Time(900).ToUTC(), End: Time(1000).ToUTC()}}, history.Gaps)
+}
+
+func TestDamagedBatchEndsItsSegment(t *testing.T) {
+	first := encodeSegment(200, newOwnership(Gained, 100, 0))
+	second := encodeSegment(1000, newAllocation(Allocated, 300, "web"))
+	for index := range second {
+		damaged := append(append([]byte{}, first...), second...)
+		damaged[len(first)+index] ^= 1
+		for _, data := range [][]byte{damaged, damaged[:len(first)+index]} {
+			history := searchSegments(t, Filter{Offset: searchedOffset, At: 500}, data, nil)
+			require.False(t, history.IsComplete, "byte %d", index)
+			require.Empty(t, history.Allocations, "byte %d", index)
+		}
+	}
+}
+
+func TestSearchFindsANameThatWasSetLater(t *testing.T) {
+	named := newAllocation(Named, 120, "docker/1")
+	named.Name = "web"
+	history := searchSegments(t, Filter{Name: "web"}, encodeSegment(200, newAllocation(Allocated, 110, "docker/1"), named))
+	require.Equal(t, Time(110).ToUTC(), history.Allocations[0].Start)
+	require.False(t, history.IsComplete)
+}
+
+func FuzzSearchSegment(f *testing.F) {
+	for _, data := range newThreeOwners() {
+		f.Add(data[frameHeaderBytes:], "")
+		f.Add(data[frameHeaderBytes:], "second")
+	}
+	f.Fuzz(func(t *testing.T, body []byte, name string) {
+		history := searchSegments(t, Filter{Offset: searchedOffset, Name: name}, addFrameHeader(body), body)
+		for _, gap := range history.Gaps {
+			require.False(t, history.IsComplete, "gap %v", gap)
+		}
+	})
+}

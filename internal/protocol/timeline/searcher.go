@@ -1,0 +1,155 @@
+package timeline
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
+	"ringlet/internal/protocol/view"
+)
+
+const (
+	// maxSearchCount limits both the searches that a host asks for at once, and those that it serves.
+	maxSearchCount = 32
+	// searchTimeout is the time without a new answer after which the other hosts count as unreached.
+	// A host that is still reading its disk gets the longer slowSearchTimeout.
+	searchTimeout, slowSearchTimeout = 3 * time.Second, 20 * time.Second
+	// maxEntryCount limits the memory of a search whose name many containers share.
+	maxEntryCount = 1 << 17
+)
+
+// Host is the rest of the local host.
+type Host struct {
+	Environment *env.Environment
+	Network     messaging.Network
+	State       *replica.Replica
+	Self        Source
+	Store       Store
+	// RunInBackground runs work, which may block, and then done on the event loop.
+	RunInBackground func(work, done func())
+	// FlushEvents blocks until Store has the host's events up to the call. It returns their segment.
+	FlushEvents func() SegmentID
+}
+
+type searchRequest struct {
+	ID uint64 `cbor:"1,keyasint"`
+	// MaxDelay spreads the answers of a large fleet over time.
+	MaxDelay time.Duration `cbor:"2,keyasint,omitempty"`
+	// Filter is nil in a probe, which a host answers without a search.
+	Filter *Filter `cbor:"3,keyasint,omitempty"`
+}
+
+type searchAnswer struct {
+	ID        uint64    `cbor:"1,keyasint"`
+	Matches   []matches `cbor:"2,keyasint,omitempty"`
+	IsPartial bool      `cbor:"3,keyasint,omitempty"`
+}
+
+// Searcher asks all hosts for their matches, and answers such requests. It runs on the event loop.
+type Searcher struct {
+	Host
+	queries *query.Client[searchAnswer]
+	// running holds the IDs of the requests that wait for their answer.
+	running map[uint64]bool
+}
+
+// NewSearcher registers the searcher's handlers.
+func NewSearcher(host Host) *Searcher {
+	s := &Searcher{Host: host, running: map[uint64]bool{}}
+	s.queries = query.NewClient[searchAnswer](host.Environment, host.Network, messaging.KindHistoryRequest)
+	messaging.Register(host.Network, messaging.KindHistoryRequest, s.handleRequest)
+	messaging.Register(host.Network, messaging.KindHistoryAnswer, func(from hostid.Node, answer *searchAnswer) error {
+		return s.queries.HandleAnswer(answer.ID, from, answer)
+	})
+	return s
+}
+
+// Search calls done once, with the history up to now that filter selects.
+func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)) {
+	if s.queries.CountRunning() >= maxSearchCount {
+		done(api.History{}, api.NewError(api.NotReady, "the host already runs %d searches; retry shortly", maxSearchCount))
+		return
+	}
+	members := s.collectMembers()
+	targets := []hostid.Node{s.Self.Node}
+	for node := range members {
+		targets = append(targets, node)
+	}
+	slices.Sort(targets)
+	merged, isPartial := newMerger(), false
+	s.queries.Start(query.Query[searchAnswer]{
+		Targets: slices.Compact(targets), IsBroadcast: true, Timeout: slowSearchTimeout, SpreadsAnswers: true,
+		BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, &filter} },
+		Probe: &query.Probe[searchAnswer]{
+			Timeout: searchTimeout, HandleAnswer: func(hostid.Node, *searchAnswer) {},
+			BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, nil} },
+		},
+		HandleAnswer: func(_ hostid.Node, answer *searchAnswer) (bool, error) {
+			isPartial = isPartial || answer.IsPartial
+			for index := range answer.Matches {
+				if merged.countEntries() >= maxEntryCount {
+					isPartial = true
+					break
+				}
+				merged.addMatches(&answer.Matches[index])
+			}
+			return true, nil
+		},
+		Done: func(result query.Result) {
+			history := merged.buildHistory(filter, s.State.Plan(), now)
+			history.IsPartial, history.Unreached = isPartial, []api.Host{}
+			for _, node := range result.Unanswered {
+				if id, isMember := members[node]; isMember {
+					history.Unreached = append(history.Unreached, view.DescribeHost(s.State, id))
+				}
+			}
+			slices.SortFunc(history.Unreached, view.CompareHosts)
+			done(history, nil)
+		},
+	})
+}
+
+func (s *Searcher) collectMembers() map[hostid.Node]hostid.ID {
+	members := map[hostid.Node]hostid.ID{}
+	for _, table := range s.State.ListPeerEpochs() {
+		for _, member := range table.Members {
+			if member.State != epoch.Fenced {
+				members[member.ID.Node] = member.ID
+			}
+		}
+	}
+	return members
+}
+
+func (s *Searcher) handleRequest(from hostid.Node, request *searchRequest) error {
+	if request.MaxDelay < 0 || request.MaxDelay > query.MaxSpread {
+		return fmt.Errorf("timeline: a search has a delay of %s; the limit is %s", request.MaxDelay, query.MaxSpread)
+	}
+	// Each search comes with a probe. The sender repeats a dropped request.
+	if s.running[request.ID] || len(s.running) >= 2*maxSearchCount {
+		return nil
+	}
+	s.running[request.ID] = true
+	answer := &searchAnswer{ID: request.ID}
+	sendAnswer := func() {
+		delete(s.running, request.ID)
+		s.Network.Send(from, messaging.KindHistoryAnswer, answer)
+	}
+	s.Environment.AfterFunc(s.Environment.DrawDelay(request.MaxDelay), func() {
+		if request.Filter == nil {
+			sendAnswer()
+			return
+		}
+		s.RunInBackground(func() {
+			answer.Matches, answer.IsPartial = searchStore(s.Store, *request.Filter, s.FlushEvents())
+		}, sendAnswer)
+	})
+	return nil
+}
