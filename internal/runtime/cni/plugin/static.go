@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"strings"
@@ -28,7 +29,7 @@ func (c *invocation) getStaticAddresses() (staticAddresses, error) {
 
 // findStaticAddresses returns the addresses that the runtime requests.
 // The first of runtimeConfig.ips, args.cni.ips, IP in CNI_ARGS and
-// addressAnnotation applies, so the runtime overrides the pod.
+// the pod's annotation applies, so the runtime overrides the pod.
 func (c *invocation) findStaticAddresses() (staticAddresses, error) {
 	environmentValues, err := parseArguments(c.getenv("CNI_ARGS"))
 	if err != nil {
@@ -47,8 +48,14 @@ func (c *invocation) findStaticAddresses() (staticAddresses, error) {
 		return parseStaticAddresses(environmentValues, ipaddress.ParseIgnoringPrefix, "IP in CNI_ARGS", codeInvalidEnvironment)
 	}
 	annotation, err := getString(c.config, "runtimeConfig", annotationsCapability, addressAnnotation)
-	if err != nil || annotation == "" {
+	list, listErr := getString(c.config, "runtimeConfig", annotationsCapability, ordinalAnnotation)
+	switch err = cmp.Or(err, listErr); {
+	case err != nil || annotation+list == "":
 		return staticAddresses{}, err
+	case annotation == "":
+		return selectByOrdinal(list, findArgument(c.getenv("CNI_ARGS"), "K8S_POD_NAME"))
+	case list != "":
+		return staticAddresses{}, newError(codeInvalidConfig, "the pod has both %s and %s; remove one", addressAnnotation, ordinalAnnotation)
 	}
 	return parseStaticAddresses(strings.Split(annotation, ","), ipaddress.Parse, "the pod's annotation "+addressAnnotation, codeInvalidConfig)
 }
