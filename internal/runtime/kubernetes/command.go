@@ -23,6 +23,7 @@ import (
 	"ringlet/internal/runtime/kubernetes/bgp"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/supervisor"
+	"ringlet/internal/runtime/kubernetes/termination"
 )
 
 // options are the agent's flags. The daemon's own settings are RINGLET_ variables, which it inherits.
@@ -101,7 +102,8 @@ func NewCommand() *cobra.Command {
 	for _, name := range []string{"node", "host-ip"} {
 		_ = run.MarkFlagRequired(name) // The flag exists.
 	}
-	root.AddCommand(run, newOfflineCommand(&values), newBGPCommand(&values), &cobra.Command{
+	root.AddCommand(run, newOfflineCommand(&values), newBGPCommand(&values), termination.NewCommand(&values.apiServer, &values.namespace))
+	root.AddCommand(&cobra.Command{
 		Use: "fence-hook", Short: "Act as a fence hook that reports the machines in the ConfigMap ringlet-terminated", Args: cobra.NoArgs,
 		RunE: values.withAPIServer(runFenceHook),
 	})

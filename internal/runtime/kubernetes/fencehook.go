@@ -11,13 +11,14 @@ import (
 
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/supervisor"
+	"ringlet/internal/runtime/kubernetes/termination"
 )
 
 // runFenceHook runs `ringlet fence-hook` on the machine IDs in the ConfigMap
 // ringlet-terminated. Only the few hosts that call the hook read that ConfigMap.
 // If it were mounted, each report would send all of it to every kubelet.
 func runFenceHook(ctx context.Context, values *options, server *kubeapi.Client) error {
-	reports, err := server.GetDataObject(ctx, "configmaps/ringlet-terminated")
+	reports, err := server.GetDataObject(ctx, termination.ReportsResource)
 	if err != nil {
 		return err
 	}

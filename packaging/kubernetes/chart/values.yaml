@@ -13,7 +13,7 @@ exclude: []
 allowRouted: false
 
 # The addresses or CIDRs that the pods of each namespace may request with the
-# annotation ringlet/address, such as {shop: [10.32.6.0/28]}.
+# annotation ringlet/address or ringlet/addresses, such as {shop: [10.32.6.0/28]}.
 staticAddresses: {}
 
 # A node's site is the value of its label siteLabel when it first reaches the cluster, or "default".
@@ -81,6 +81,22 @@ keySecret:
 # The Node's field that identifies its machine to the fence hook: machineID, systemUUID
 # or providerID.
 machineIDSource: machineID
+
+# Returns the addresses of a machine once Karpenter or a provider of Cluster API has confirmed its termination.
+termination:
+  # That controller's ServiceAccount, as NAMESPACE/NAME, such as kube-system/karpenter. With a wrong name, the
+  # controller cannot finish deleting a machine's object.
+  controller: ""
+  # Leave these empty for Karpenter.
+  clusterAPI:
+    # The Cluster, as NAMESPACE/NAME.
+    cluster: ""
+    # The infrastructure machines and their finalizer, such as awsmachines.v1beta2.infrastructure.cluster.x-k8s.io and
+    # awsmachine.infrastructure.cluster.x-k8s.io.
+    resource: ""
+    finalizer: ""
+    # Only for a separate management cluster: the namespace of Ringlet's release in the workload cluster.
+    workloadNamespace: ""
 
 cni:
   pluginDirectory: /opt/cni/bin

@@ -1,0 +1,72 @@
+package termination
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/client-go/dynamic"
+	"k8s.io/client-go/tools/clientcmd"
+	"k8s.io/klog/v2"
+
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+)
+
+// NewCommand returns the command that runs a Reporter. The root command's flags set serverURL and namespace.
+func NewCommand(serverURL, namespace *string) *cobra.Command {
+	var options Options
+	var resourceName, kubeconfigPath string
+	var isUninstalling bool
+	command := &cobra.Command{
+		Use: "report-terminations", Short: "Report the machines whose termination Karpenter or Cluster API has confirmed",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			resource, _ := schema.ParseResourceArg(resourceName)
+			if resource == nil {
+				return fmt.Errorf("--resource is %q, expected RESOURCE.VERSION.GROUP", resourceName)
+			}
+			options.Resource = *resource
+			objects, workload, err := createClients(*serverURL, *namespace, kubeconfigPath)
+			if err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+			klog.SetSlogLogger(logger)
+			reporter := NewReporter(options, objects, workload, logger)
+			if isUninstalling {
+				return reporter.Uninstall(command.Context())
+			}
+			reporter.Run(command.Context())
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&resourceName, "resource", "", "the machine objects, as `RESOURCE.VERSION.GROUP`")
+	flags.StringVar(&options.Finalizer, "finalizer", "", "the finalizer that their controller removes after a termination")
+	flags.StringVar(&options.PolicyName, "policy", "", "the admission policy that guards --finalizer, and its binding")
+	flags.StringVar(&options.ClusterNamespace, "cluster-namespace", "", "the namespace of Cluster API's Cluster")
+	flags.StringVar(&options.ClusterName, "cluster-name", "", "the name of Cluster API's Cluster")
+	flags.StringVar(&options.MachineIDSource, "machine-id-source", "machineID", "the Node's field for the fence hook")
+	flags.StringVar(&kubeconfigPath, "workload-kubeconfig", "", "`file` for the cluster of the Nodes, if it is another")
+	flags.BoolVar(&isUninstalling, "uninstall", false, "delete the policy's binding, remove Ringlet's finalizers and exit")
+	return command
+}
+
+// createClients returns the clients of the pod's cluster, and of the workload cluster.
+func createClients(serverURL, namespace, kubeconfigPath string) (dynamic.Interface, *kubeapi.Client, error) {
+	config, err := kubeapi.LoadPodConfig(serverURL)
+	if err != nil {
+		return nil, nil, err
+	}
+	objects, err := dynamic.NewForConfig(config)
+	if err == nil && kubeconfigPath != "" {
+		config, err = clientcmd.BuildConfigFromFlags("", kubeconfigPath)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	workload, err := kubeapi.NewClient(config, namespace)
+	return objects, workload, err
+}
