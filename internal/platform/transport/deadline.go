@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/platform/wakeup"
 )
 
 // lazyDeadline limits each read or each write of a socket to env.IdleTimeout. It sets
@@ -29,11 +30,11 @@ func (d *lazyDeadline) startOperation() error {
 	return d.setDeadline(time.Time{})
 }
 
-// setIfNear must run every env.HeartbeatInterval.
+// setIfNear must run at each tick.
 func (d *lazyDeadline) setIfNear() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if deadline := d.startedAt.Add(env.IdleTimeout); !d.startedAt.IsZero() && time.Until(deadline) <= env.HeartbeatInterval {
+	if deadline := d.startedAt.Add(env.IdleTimeout); !d.startedAt.IsZero() && time.Until(deadline) <= wakeup.TickInterval {
 		d.isSet = true
 		_ = d.setDeadline(deadline) // It fails only on a closed socket.
 	}

@@ -62,11 +62,13 @@ type link struct {
 	queuedBytes int
 	barrier     uint64
 	isDraining  bool
-	wakeWriter  chan struct{}
+	// queuedTick is the number of the tick in which the last frame was queued.
+	queuedTick int64
+	wakeWriter chan struct{}
 }
 
 func newLink(transport *Transport, id env.LinkID) *link {
-	l := &link{transport: transport, id: id, wakeWriter: make(chan struct{}, 1)}
+	l := &link{transport: transport, id: id, wakeWriter: make(chan struct{}, 1), queuedTick: wakeup.CountTicks()}
 	l.lifetime, l.fail = context.WithCancelCause(transport.lifetime)
 	return l
 }
@@ -183,9 +185,19 @@ func (l *link) enqueueFrame(frame []byte, barrier uint64) {
 	case l.queuedBytes > maxQueuedBytes:
 		l.fail(fmt.Errorf("the peer reads too slowly: more than %d bytes are queued", maxQueuedBytes))
 	default:
-		l.queue = append(l.queue, frame)
+		l.queue, l.queuedTick = append(l.queue, frame), wakeup.CountTicks()
 		l.barrier = max(l.barrier, barrier)
 		l.signalWriter()
+	}
+}
+
+// sendHeartbeatIfIdle must run at each tick. Any frame shows the peer as much as a heartbeat does.
+func (l *link) sendHeartbeatIfIdle() {
+	l.mutex.Lock()
+	idleTickCount := wakeup.CountTicks() - l.queuedTick
+	l.mutex.Unlock()
+	if l.session.Load() != nil && idleTickCount >= int64(env.HeartbeatInterval/wakeup.TickInterval) {
+		l.enqueueFrame(nil, 0)
 	}
 }
 

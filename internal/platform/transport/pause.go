@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/platform/wakeup"
 )
 
 // pauseDetector recognizes a pause of this process by a late heartbeat.
@@ -15,12 +16,12 @@ type pauseDetector struct {
 
 // detectPause posts each pause once. Whichever goroutine runs first after the
 // pause does that, so the report precedes the events of all others.
-func (t *Transport) detectPause(isHeartbeat bool) {
+func (t *Transport) detectPause(isTick bool) {
 	t.pauses.mutex.Lock()
 	defer t.pauses.mutex.Unlock()
 	elapsed := time.Since(t.pauses.heartbeatAt)
 	wasPaused := elapsed >= env.MinPauseDuration
-	if wasPaused || isHeartbeat {
+	if wasPaused || (isTick && elapsed >= env.HeartbeatInterval-wakeup.TickInterval/2) {
 		t.pauses.heartbeatAt = t.pauses.heartbeatAt.Add(elapsed)
 	}
 	if wasPaused {

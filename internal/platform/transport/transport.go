@@ -18,6 +18,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/platform/wakeup"
 )
 
 // Loop is the part of *eventloop.Loop that this package uses.
@@ -64,6 +65,7 @@ type Transport struct {
 
 	handshakeLimit computeLimit
 
+	started    chan struct{}
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -83,6 +85,7 @@ func Listen(config Config) (*Transport, error) {
 	if t.listener, t.dialer, err = openSockets(config.ListenAddress); err != nil {
 		return nil, fmt.Errorf("--listen %s: %w", config.ListenAddress, err)
 	}
+	t.started = make(chan struct{})
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t, nil
 }
@@ -90,12 +93,23 @@ func Listen(config Config) (*Transport, error) {
 // Address returns the bound address.
 func (t *Transport) Address() net.Addr { return t.listener.Addr() }
 
-// Start begins to accept connections, and must precede Dial. getSite runs on the
-// event loop and returns the site of a link's peer, or "" while that is unknown.
+// Start begins to accept connections, and releases the dials that have preceded it. getSite runs
+// on the event loop and returns the site of a link's peer, or "" while that is unknown.
 func (t *Transport) Start(handler Handler, getSite func(env.LinkID) string) {
 	t.handler, t.getSite, t.pauses.heartbeatAt = handler, getSite, time.Now()
+	close(t.started)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.sendHeartbeats)
+}
+
+// AwaitStart returns true once Start has been called, or false after Shutdown.
+func (t *Transport) AwaitStart() bool {
+	select {
+	case <-t.started:
+		return true
+	case <-t.lifetime.Done():
+		return false
+	}
 }
 
 // Shutdown closes the listener and all links, and waits for their goroutines.
@@ -190,6 +204,9 @@ func (t *Transport) startLink(serve func(*link) error) *link {
 	}
 	t.links[started.id] = started
 	t.goroutines.Go(func() {
+		if !t.AwaitStart() {
+			return
+		}
 		err := serve(started)
 		started.fail(explainFailure(err))
 		if errors.Is(err, errRejected) {
@@ -224,26 +241,16 @@ func (t *Transport) listLinks() []*link {
 	return slices.Collect(maps.Values(t.links))
 }
 
-// sendHeartbeats serves all links from one timer, so that an idle daemon wakes
-// once per interval to send.
+// sendHeartbeats serves all links from the process's common tick.
 func (t *Transport) sendHeartbeats() {
-	ticker := time.NewTicker(env.HeartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.lifetime.Done():
-			return
-		case <-ticker.C:
-		}
+	for wakeup.AwaitTick(t.lifetime, wakeup.TickInterval) {
 		t.detectPause(true)
 		for _, current := range t.listLinks() {
 			if socket := current.socket.Load(); socket != nil {
 				socket.readDeadline.setIfNear()
 				socket.writeDeadline.setIfNear()
 			}
-			if current.session.Load() != nil {
-				current.enqueueFrame(nil, 0)
-			}
+			current.sendHeartbeatIfIdle()
 		}
 	}
 }

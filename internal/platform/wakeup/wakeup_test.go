@@ -67,10 +67,10 @@ func TestTicksOfRelatedIntervalsCoincide(t *testing.T) {
 		var tickCount atomic.Int32
 		var wakeTimes sync.Map
 		var group sync.WaitGroup
-		for _, multiple := range []time.Duration{1, 5, 25} {
+		for _, interval := range []time.Duration{TickInterval, 5 * TickInterval, 25 * TickInterval} {
 			time.Sleep(7 * time.Millisecond)
 			group.Go(func() {
-				for AwaitTick(ctx, multiple*TickInterval) {
+				for AwaitTick(ctx, interval) {
 					if _, isShared := wakeTimes.LoadOrStore(time.Now().UnixNano(), true); !isShared {
 						tickCount.Add(1)
 					}
