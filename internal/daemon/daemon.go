@@ -74,6 +74,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	if err := d.startServers(); err != nil {
 		return nil, errors.Join(err, d.shutDown(""))
 	}
+	d.current.Load().connectToPeers()
 	logger.Info("started", "version", config.Version, "name", config.Name, "site", d.current.Load().node.Peer().Site, "endpoint", d.Endpoint(), "cidr", config.Block.Prefix)
 	return d, nil
 }
@@ -167,10 +168,13 @@ func (d *Daemon) replaceInstance() error {
 		route = previous.nextSeedRoute
 	}
 	next, err := startInstance(&d.config, d.logger, d.metrics, d.keys, route)
-	if err == nil {
-		d.current.Store(next)
+	if err != nil {
+		return err
 	}
-	return err
+	if d.current.Swap(next) != nil {
+		next.connectToPeers() // Start does that for the first instance.
+	}
+	return nil
 }
 
 // abandonInstance archives a stale state and starts an empty one.

@@ -179,13 +179,10 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.startScanner()
 	i.startAllocationLog()
 	history.LogRingChanges(i.lifetime, i.node.Replica, i.logger)
-	i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite)
 	if err = i.node.Start(i.store.VerifyRestore(progress, i.node.CountMembers() > 1)); err == nil {
 		err = i.store.LoadInheritance(i.node)
 	}
 	if err != nil {
-		// No link event may reach a node that has not started.
-		i.transport.Shutdown()
 		return err
 	}
 	for _, notice := range servicecidrs.DescribeOverlaps(i.node.Replica, i.config.ServiceCIDRs) {
@@ -197,6 +194,10 @@ func (i *instance) startNode(progress verification.Progress) error {
 	i.resumeLeave()
 	return nil
 }
+
+// connectToPeers follows the start of the local servers. On a saturated machine, handshakes
+// and pulls would otherwise take the processor at each of the start's system calls.
+func (i *instance) connectToPeers() { i.transport.Start(i.node.Overlay, i.node.Overlay.LinkSite) }
 
 // shutDown releases all resources, and archives the state if archiveReason is
 // not empty. Further calls do nothing.

@@ -50,8 +50,11 @@ func (i *instance) syncLog(sequence uint64, done func(error)) {
 	i.runInBackground(func() { err = i.store.Sync(sequence) }, func() { done(err) })
 }
 
-// syncOutput implements node.Config.SyncOutput.
+// syncOutput implements node.Config.SyncOutput. No frame leaves before connectToPeers either.
 func (i *instance) syncOutput(sequence uint64, done func(error)) {
 	var err error
-	i.runInBackground(func() { err = i.store.SyncPromise(sequence) }, func() { done(err) })
+	i.runInBackground(func() {
+		i.transport.AwaitStart()
+		err = i.store.SyncPromise(sequence)
+	}, func() { done(err) })
 }

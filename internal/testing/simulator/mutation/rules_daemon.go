@@ -14,6 +14,7 @@ var daemonMutations = []Mutation{
 		Edit{"platform/transport/link.go", "case <-time.After(env.StallRetryDelay):", "case <-time.After(env.StallRetryDelay): return nil"}),
 	removeTestedRule("close-ignores-failed-sync", Test{"internal/platform/transport", "TestCloseFlushes"},
 		Edit{"platform/transport/link.go", "awaitBarrier(barrier); err != nil {", "awaitBarrier(barrier); err != nil && !isDraining {"}),
+	removeDaemonRule("start-uses-up-witness-timeout", "TestSlowStartDoesNotUseUp", "storage.go", "i.transport.AwaitStart()", ""),
 	removeDaemonRule("blocked-host-records-last-alive", "TestSecondReboot", "verification.go",
 		"if progress.Phase != verification.Confirmed {",
 		"i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) }); if progress.Phase != verification.Confirmed {"),
