@@ -21,7 +21,8 @@ const (
 // delegateToDaemon reports whether the daemon has accepted work for which the
 // kernel would keep this process, and so the runtime, waiting.
 func (c *invocation) delegateToDaemon(path, body string) (isAccepted bool) {
-	attempt := invocation{runtimeDirectory: c.runtimeDirectory, deadline: c.deadline, replyTimeout: delegationTimeout}
+	attempt := *c
+	attempt.replyTimeout, attempt.retriesConnection = delegationTimeout, false
 	_, err := attempt.callDaemon("POST", path, body)
 	return err == nil
 }
