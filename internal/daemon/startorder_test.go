@@ -62,6 +62,7 @@ func TestPeersGetNoProcessorTimeBeforeTheSocketExists(t *testing.T) {
 func TestSlowStartDoesNotUseUpTheWaitForWitnesses(t *testing.T) {
 	t.Parallel()
 	host := daemontest.StartCluster(t, testCIDR, "a-1")[0]
+	host.Config.Listen = host.Daemon.Endpoint() // A probe of the previous endpoint would also delay the confirmation.
 	host.Stop()
 	delayNextStart(t, host, func() { time.Sleep(3 * verification.WitnessTimeout) })
 	rebootHost(t, host)
