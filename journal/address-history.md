@@ -32,3 +32,15 @@ The repair rate follows from the same numbers. At 16 kB/s, 180 MB take 3 hours; 
 ## Measured
 
 `TestLookupAtAgreesWithTheClientsThroughChurnAndASplit` runs 10 real daemons through a split, a kill, a leave, a join and a destroyed host. Of 1,000 lookups, half of them aimed at an allocation, none disagreed with the clients: 520 found a holder, 47 of those on the destroyed host, and 15 reported a gap.
+
+The cost, with `benchmark-local --suites socket --held 600` on two shared cores and a real disk, alternating between builds with the history off and on:
+
+| Median of the runs | Off | On |
+|---|---|---|
+| One client, p50, first version (7 runs) | 692 µs | 679 µs |
+| The same, with yields between batches (5 runs) | 606 µs | 622 µs |
+| One client, the slowest request (5 runs) | 1.8 ms | 4.3 ms |
+| 64 clients at about 20,000 requests a second, p50; p99, first version | 2.9; 8.4 ms | 3.0; 10.4 ms |
+| The same, with yields | 2.8; 8.6 ms | 2.8; 9.5 ms |
+
+The medians differ by less than the runs do, about 10%, so this bounds the cost only loosely. The tail is measurably longer. The guess that encoding a large batch holds a processor explained half of that at 64 clients, and nothing with one. The append to a file on the log's file system is the next suspect.

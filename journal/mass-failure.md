@@ -58,3 +58,18 @@ After a split, all gateways fetch the same difference at once, and only the firs
 The first version deferred a pull only while the host's own starts waited. On a machine of 50 resumed daemons, the idle ones then spent half their processor time catching up, beside 13 with 350 starts each. A fixed delay would slow convergence on an idle machine too. So the daemon now also checks the machine's number of runnable threads, and dials its matchmakers first. In one local trace of one host, the link to a matchmaker opened after 170 ms instead of 680.
 
 The largest heap profiles in the trial were on daemons with hundreds of queued connections, whose goroutine stacks took 3 to 8 MB.
+
+## Before the redesign for 16,000 hosts
+
+`mass-failure --seed 9101` with 1,800 daemons on 32 cores, data in memory, alternating between two commits:
+
+| | 4c224661 | 8f1e3de9 |
+|---|---|---|
+| Needless refusals | 41,563; 22,653; 20,004 | 24,165; 19,102; 16,176 |
+| Slowest refusal, s | 9.7; 6.3; 5.7 | 8.8; 5.9; 5.9 |
+| Agreement after the heal, s | 9.7; 8.1; 18.6 | 4.0; 4.3; 18.9 |
+| Starved, % | 41.9; 29.1; 28.4 | 27.0; 28.2; 26.7 |
+| Frames per host and second | Not counted | 122; 117; 116 |
+| CPU per daemon, % of a core | 1.8 | 1.8 |
+
+Steal time fell from run to run, and 4c224661 ran first in each pair, so this shows no gain. `daemon_health` failed in two runs of 8f1e3de9 (N443), and `space_return` in the first run of 4c224661.

@@ -120,7 +120,7 @@ type Diagnosis struct {
 	Peers time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
-// Batch holds all the events from the end of the previous batch, or from the segment's start, to End.
+// Batch holds the next events of a segment. The segment then has all events up to End.
 type Batch struct {
 	End    Time    `cbor:"1,keyasint"`
 	Events []Event `cbor:"2,keyasint,omitempty"`

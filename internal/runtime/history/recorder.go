@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ const (
 	// writeRetryDelay is the time from a failed write to the next segment.
 	writeRetryDelay = 10 * time.Second
 	// recorderBufferSize bounds how long a copy of events holds the allocator's mutex.
-	recorderBufferSize = 16
+	recorderBufferSize = 32
 )
 
 // RecorderConfig is the host whose events a Recorder stores.
@@ -262,6 +263,7 @@ func (r *Recorder) takeBatch(minAge time.Duration) (batch *timeline.Batch, hasLa
 		if len(events) < len(buffer) {
 			break
 		}
+		runtime.Gosched()
 	}
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
@@ -283,11 +285,22 @@ func (r *Recorder) appendBatch(batch *timeline.Batch) error {
 		data = checkpoint.Encode()
 		r.size, r.sizeLimit = 0, int64(len(data))+maxSegmentGrowth
 	}
-	data = append(data, batch.Encode()...)
+	data = appendInParts(data, batch, r.end)
 	size, err := r.Store.Append(r.segment, r.size, data)
 	if err == nil && size != r.size+int64(len(data)) {
 		err = fmt.Errorf("segment %s was deleted; --history-max-mib may be too low", formatFileName(r.segment))
 	}
 	r.size = size
 	return err
+}
+
+// appendInParts encodes batch, which follows previousEnd, as several batches. It yields between them,
+// because the requests that are queued on this processor would otherwise wait for all.
+func appendInParts(data []byte, batch *timeline.Batch, previousEnd timeline.Time) []byte {
+	events := batch.Events
+	for ; len(events) > batchSize; events = events[batchSize:] {
+		data = append(data, (&timeline.Batch{End: previousEnd, Events: events[:batchSize]}).Encode()...)
+		runtime.Gosched()
+	}
+	return append(data, (&timeline.Batch{End: batch.End, Events: events}).Encode()...)
 }
