@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -19,26 +20,26 @@ const (
 // balancer moves space to a site ahead of its demand. Each matchmaker fetches its
 // share to its own host, which then donates it.
 type balancer struct {
-	host     *transfer.Host
-	sender   *transfer.Sender
-	sources  *sourceTables
-	forward  func(*source, order, func(result) error)
-	election election
-	task     *env.Task
-	isActive bool
+	host       *transfer.Host
+	sender     *transfer.Sender
+	election   *election
+	exchange   *totalsExchange
+	matchmaker *matchmaker
+	task       *env.Task
+	isActive   bool
 	// busyUntil is when the order in flight, if any, times out.
 	busyUntil time.Duration
 }
 
-func newBalancer(host *transfer.Host, sender *transfer.Sender, sources *sourceTables, forward func(*source, order, func(result) error)) *balancer {
-	b := &balancer{host: host, sender: sender, sources: sources, forward: forward}
-	b.task = env.NewTask(host, b.rebalanceSpace)
+func newBalancer(exchange *totalsExchange, local *matchmaker) *balancer {
+	b := &balancer{host: local.host, sender: local.sender, election: exchange.topology.election, exchange: exchange, matchmaker: local}
+	b.task = env.NewTask(b.host, b.rebalanceSpace)
 	return b
 }
 
 // scheduleRun must follow every change of a free count.
 func (b *balancer) scheduleRun() {
-	if b.election.isElected && len(b.sources.sites.sources) > 0 && !b.task.IsScheduled() {
+	if b.election.role >= roleSpoke && len(b.election.epochs) > 1 && !b.task.IsScheduled() {
 		b.task.Reschedule(b.host.AddJitter(rebalanceInterval))
 	}
 }
@@ -48,15 +49,15 @@ func (b *balancer) rebalanceSpace() {
 		b.scheduleRun()
 		return
 	}
-	sites := b.sources.buildSiteTotals()
+	sites := b.exchange.buildSiteTotals()
 	own, ratio := sites.findInventory(b.election.domain), rebalanceStartRatio
 	if b.isActive {
 		ratio = rebalanceStopRatio
 	}
-	target, hostCount := sites.computeTargetMean(own), b.election.hostCounts[b.election.domain]
+	target, hostCount := sites.computeTargetMean(own), b.election.countActive(b.election.domain)
 	// A matchmaker that knows few of its site's hosts cannot judge the site.
 	b.isActive = own.computeMeanFree() < ratio*target && own.HostCount >= hostCount && b.sender.CanTrade() && b.hasQuorumWithout(hostCount-own.HostCount/linkCount)
-	if !b.isActive || !b.election.isElected {
+	if !b.isActive || b.election.role < roleSpoke {
 		return
 	}
 	// Exports are slow, so small CIDRs must start to come before the site is short of space.
@@ -67,11 +68,17 @@ func (b *balancer) rebalanceSpace() {
 	countSurplus := func(site inventory) int {
 		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
 	}
-	selected := b.sources.sites.drawSource(nil, countSurplus)
+	// All roots of the site can order from a counterpart or a parent, but only linkCount from a spoke.
+	sources, sharerCount := b.matchmaker.sources, len(b.election.peers)
+	selected := cmp.Or(sources.sites.drawSource(nil, countSurplus), sources.parents.drawSource(nil, countSurplus))
+	if selected == nil {
+		selected, sharerCount = sources.foreign.drawSource(nil, countSurplus), 1
+	}
 	if selected == nil {
 		return
 	}
-	share := min(int((target-own.computeMeanFree())*float64(hostCount)), countSurplus(selected.inventory)) / len(b.election.matchmakers)
+	deficit := int((target - own.computeMeanFree()) * float64(hostCount))
+	share := min(deficit/len(b.election.peers), countSurplus(selected.inventory)/sharerCount)
 	if share >= max(minRebalanceCount, 1<<minClass)/2 {
 		b.sendOrder(selected, max(share, 1<<minClass), minClass)
 	}
@@ -82,7 +89,7 @@ func (b *balancer) rebalanceSpace() {
 // of it is silent, a majority of them runs. Beyond that, every unreported host counts as a dead voter.
 func (b *balancer) hasQuorumWithout(unreportedCount int) bool {
 	newest := b.host.State.Epoch(b.election.domain)
-	if 3*unreportedCount < b.election.hostCounts[b.election.domain] {
+	if 3*unreportedCount < b.election.countActive(b.election.domain) {
 		unreportedCount = 0
 	}
 	return newest != nil && 2*(len(newest.CollectActiveVoters(b.host.State.Epochs()))-unreportedCount) > len(newest.Voters)
@@ -93,7 +100,7 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 	b.busyUntil = b.host.Now() + callLifetime/2
 	self, _ := b.host.Owner.DescribeSelf()
 	pendingCount := count
-	b.forward(selected, order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count}, func(answer result) error {
+	b.matchmaker.forwardOrder(selected, order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count}, func(answer result) error {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}

@@ -6,17 +6,16 @@ import (
 )
 
 const (
-	minOrderTimeout = 15 * time.Millisecond
-	// minLargeSiteTimeout replaces it in a site whose retries could overload its matchmakers.
-	minLargeSiteTimeout = 100 * time.Millisecond
+	// minOrderTimeout exceeds the delays of a busy machine. minHedgeTimeout replaces it in a small
+	// site until a request waits, so that a burst can pass paused donors before it runs out.
+	minOrderTimeout = 100 * time.Millisecond
+	minHedgeTimeout = 15 * time.Millisecond
 	// exportTimeout covers a round trip to another site and a quorum write. It also
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond
 	maxTimeoutScore = 8
-	// After a matchmaker has accepted an order, the host waits retryRoundTripCount of its round trips before a
-	// retry, and searchRoundTripCount before a search, which costs more. See journal/bug-k28-lasting-overload.md.
-	retryRoundTripCount  = 8
-	searchRoundTripCount = 16
+	// After a matchmaker has accepted an order, the host waits retryRoundTripCount of its round trips before a retry.
+	retryRoundTripCount = 8
 )
 
 // retryBudget sets how long a host relies on an order. Only a timeout causes a
@@ -32,12 +31,18 @@ type retryBudget struct {
 	timeoutScore float64
 	// hasWaiters means that a request's deadline leaves no time for excessLatency.
 	hasWaiters bool
+	// mayHedge allows timeouts below minOrderTimeout.
+	mayHedge bool
 }
 
 func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
 	timeout := exportTimeout
 	if !isExport {
-		timeout = min(timeout, time.Duration(float64(max(minOrderTimeout, 3*b.latency))*math.Pow(1.5, b.timeoutScore)))
+		base := minOrderTimeout
+		if b.mayHedge {
+			base = minHedgeTimeout
+		}
+		timeout = min(timeout, time.Duration(float64(max(base, 3*b.latency))*math.Pow(1.5, b.timeoutScore)))
 	}
 	if b.hasWaiters {
 		return timeout
@@ -66,5 +71,5 @@ func (b *retryBudget) recordGrant(latency time.Duration, isExport bool) {
 
 // averageLatency limits sample, so that one host that was paused changes average little.
 func averageLatency(average, sample time.Duration) time.Duration {
-	return average + (min(sample, 4*average+minOrderTimeout)-average)/4
+	return average + (min(sample, 4*average+minHedgeTimeout)-average)/4
 }

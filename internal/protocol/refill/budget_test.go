@@ -8,7 +8,7 @@ import (
 )
 
 func TestSlowGrantLeavesAWaitingRequestTimeForRetries(t *testing.T) {
-	var budget retryBudget
+	budget := retryBudget{mayHedge: true}
 	budget.recordGrant(5*time.Second, true)
 	require.Greater(t, budget.computeTimeout(true), RequestTimeout)
 	budget.hasWaiters = true
@@ -16,15 +16,15 @@ func TestSlowGrantLeavesAWaitingRequestTimeForRetries(t *testing.T) {
 }
 
 func TestTimeoutFollowsTheShareOfUnansweredOrders(t *testing.T) {
-	var budget retryBudget
+	budget := retryBudget{mayHedge: true}
 	for range 10 {
 		budget.recordTimeout(false)
 	}
 	require.Equal(t, exportTimeout, budget.computeTimeout(false))
 	budget.recordTimelyAnswer()
-	require.Greater(t, budget.computeTimeout(false), 4*minOrderTimeout)
+	require.Greater(t, budget.computeTimeout(false), 4*minHedgeTimeout)
 	for range 10 {
 		budget.recordTimelyAnswer()
 	}
-	require.InEpsilon(t, minOrderTimeout, budget.computeTimeout(false), 0.01)
+	require.InEpsilon(t, minHedgeTimeout, budget.computeTimeout(false), 0.01)
 }

@@ -41,9 +41,15 @@ func (t *callTable) registerCall(node hostid.Node, handle func(result) error) ui
 	return t.firstID + uint32(len(t.calls)) - 1
 }
 
+// sendOrder floods sent if node is 0.
 func (t *callTable) sendOrder(node hostid.Node, sent order, handle func(result) error) {
 	sent.ID = t.registerCall(node, handle)
-	t.host.Network.Send(node, messaging.KindOrder, sent)
+	kind, body := encodeOrder(t.host, sent)
+	if node == 0 {
+		t.host.Network.Broadcast(messaging.Fleet, kind, body)
+	} else {
+		t.host.Network.Send(node, kind, body)
+	}
 }
 
 func (t *callTable) handleResult(from hostid.Node, received result) error {

@@ -38,7 +38,7 @@ func TestCountsKeepTheirEncodingAndStandForContiguousSpace(t *testing.T) {
 	require.NoError(t, codec.Decode(codec.Encode(sent.encodeCounts()), &encoded))
 	require.Equal(t, []int{7, 1, 10, 120, 110, 100, 40, 0}, encoded)
 
-	decoded, err := decodeInventory(sent.encodeCounts(), sizeClasses{})
+	decoded, err := decodeInventory(sent.encodeCounts(), sizeClasses{}, fallbackCounts{})
 	require.NoError(t, err)
 	require.Equal(t, classCounts{100, 100, 100, 96, 96, 96, 64}, decoded.Spare)
 }

@@ -77,6 +77,7 @@ type shortage struct {
 // demand sizes the host's reserve and its orders, from its start rate and its site's free space.
 type demand struct {
 	host   *transfer.Host
+	sender *transfer.Sender
 	budget *retryBudget
 	// sites are the last totals that a matchmaker has sent.
 	sites        siteTotals
@@ -150,6 +151,9 @@ func (d *demand) computeLowWatermark() int {
 // host. The margin keeps a donation from causing the donor's own refill.
 func (d *demand) CountRetained() int {
 	d.sampleRate()
+	if d.sender.IsRetiring {
+		return 0
+	}
 	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
 }
 
@@ -173,6 +177,13 @@ func (d *demand) computeExtraCount() int {
 
 func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
 	freeCount := d.sampleRate()
+	if d.sender.IsRetiring {
+		// The host orders only for the requests that wait.
+		return shortage{
+			freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
+			missingCount: waiterCount - freeCount, urgentCount: waiterCount - freeCount,
+		}
+	}
 	lowWatermark, queuedCount := d.computeLowWatermark(), max(waiterCount, d.backlogCount)
 	counts, leadTime := d.host.Allocator.Counts(), urgentLeadTime
 	if counts.HasDeferral {

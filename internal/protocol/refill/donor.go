@@ -7,10 +7,14 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
+
+// minOfferAge is how long a host must have had available addresses to answer a flooded probe. Matchmaking
+// takes them sooner than that, so a search in a full block has no answers.
+const minOfferAge = 800 * time.Millisecond
 
 // donor gives the host's free addresses to other hosts.
 type donor struct {
@@ -28,21 +32,22 @@ type donor struct {
 
 // buildInventory returns the inventory for the matchmakers.
 func (d *donor) buildInventory() inventory {
-	current := d.countSpace(d.copySpace(addressFilter{}), false)
+	current := d.countSpace(d.copySpace(nil))
 	if d.availableSince = min(d.availableSince, d.host.Now()); current.AvailableCount == 0 {
 		d.availableSince = env.DistantFuture
+	}
+	self := d.host.Member.Self()
+	if newest := d.host.State.Epoch(self.Domain); newest != nil && newest.HasState(self, epoch.Active) {
+		current.CoveredCount = 1
 	}
 	return current
 }
 
-// copySpace returns the host's space, with only those free addresses that it can give under filter.
-func (d *donor) copySpace(filter addressFilter) allocator.Space {
+// copySpace returns the host's space, with only those free addresses that it can give, of spans if there are any.
+func (d *donor) copySpace(spans []block.Span) allocator.Space {
 	space := d.sender.CopyTransferable()
-	if !filter.AcceptsPinned {
-		space.Pinned.Clear()
-	}
-	if len(filter.Spans) > 0 {
-		allowed := block.NewSet(filter.Spans...)
+	if len(spans) > 0 {
+		allowed := block.NewSet(spans...)
 		for _, free := range space.ListFreeSets() {
 			free.And(&allowed.Bitmap)
 		}
@@ -66,8 +71,8 @@ func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
 	space.Delayed.Clear()
 }
 
-// countSpace withholds nothing if isLastResort, because a waiting request precedes a predicted one.
-func (d *donor) countSpace(space allocator.Space, isLastResort bool) inventory {
+// countSpace withholds nothing from the LastResortCount, because a waiting request precedes a predicted one.
+func (d *donor) countSpace(space allocator.Space) inventory {
 	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
 	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
 	if d.sender.CanGive() {
@@ -84,38 +89,75 @@ func (d *donor) countSpace(space allocator.Space, isLastResort bool) inventory {
 			// Only urgent demand takes deferred addresses.
 			current.sizeClasses = sizeClasses{}
 		}
-		if current.AvailableCount = unpinned.Count() + space.Pinned.Count(); !isLastResort {
-			current.AvailableCount = max(0, min(current.AvailableCount, freeCount-min(retainedCount, d.demand.countWithheld(freeCount))))
-		}
+		withheldCount := min(retainedCount, d.demand.countWithheld(freeCount))
+		current.AvailableCount = max(0, min(unpinned.Count(), freeCount-withheldCount))
+		current.LastResortCount = unpinned.Count() + space.Pinned.Count()
 	}
 	return current
 }
 
-// buildOffer returns what the host could give to a host of domain, of spans if there are any.
-func (d *donor) buildOffer(domain hostid.Domain, spans []block.Span) offer {
-	self := d.host.Member.Self()
-	built := offer{Domain: self.Domain, Node: self.Node}
-	if !d.sender.CanGive() || (domain != self.Domain && !d.sender.CanExport()) {
-		return built
+// buildOffer returns what the host could give to the recipient of received.
+func (d *donor) buildOffer(received order) inventory {
+	space := d.copySpace(received.Spans)
+	current := d.countSpace(space)
+	if !d.sender.CanGive() || (!d.host.IsOwnDomain(received.Recipient.ID.Domain) && !d.sender.CanExport()) {
+		return current.stripOffer()
 	}
-	space := d.copySpace(addressFilter{Spans: spans, AcceptsPinned: true})
-	totalCount := space.Ready.Count() + space.Delayed.Count() + space.Pinned.Count()
-	space.Pinned.Clear()
-	current := d.countSpace(space, false)
-	if len(spans) > 0 {
+	if len(received.Spans) > 0 {
 		// The host may have other free addresses, and then hurries the gate only on request.
 		current.AvailableCount += space.Gated.Count()
-		totalCount += space.Gated.Count()
+		current.LastResortCount += space.Gated.Count()
 	}
-	built.SpareCount, built.AvailableCount, built.TotalCount = uint32(current.Spare[0]), uint32(current.AvailableCount), uint32(totalCount)
-	return built
+	return current
 }
 
-// fillOrder settles all of received, with as many addresses as the host can give under filter.
-func (d *donor) fillOrder(received order, filter addressFilter, reply func(result)) {
-	space := d.copySpace(filter)
-	current := d.countSpace(space, filter.AcceptsPinned)
-	count := max(min(received.Count, current.Spare[0]), min(received.UrgentCount, current.AvailableCount))
+// answerProbe answers a flooded probe only if the host is sampled, and has addresses that matchmaking would have taken.
+func (d *donor) answerProbe(probe order, reply func(result)) {
+	self := d.host.Member.Self()
+	if self.IsZero() || d.host.Random.Uint32N(max(probe.SamplingPeriod, 1)) > 0 {
+		return
+	}
+	offer := d.buildOffer(probe)
+	if probe.SamplingPeriod > 0 {
+		isOverlooked := offer.AvailableCount > 0 && (len(probe.Spans) > 0 || d.host.Now()-d.availableSince >= minOfferAge)
+		if !isOverlooked && (!probe.IsLastResort || offer.LastResortCount == 0) {
+			return
+		}
+	}
+	reply(result{Donor: self.Node}.withInventory(offer))
+}
+
+// handleOrder attaches the inventory of own to each result, or for a subnet the host's offer of it.
+func (d *donor) handleOrder(received order, own *reporter, reply func(result)) {
+	if len(received.Spans) == 0 {
+		d.fillOrder(received, own.attachInventory(reply))
+		return
+	}
+	fillOrder := func() {
+		d.fillOrder(received, func(answer result) { reply(answer.withInventory(d.buildOffer(received))) })
+	}
+	space := d.copySpace(received.Spans)
+	if !space.Gated.IsEmpty() && space.Ready.Count()+space.Delayed.Count() < received.UrgentCount {
+		d.host.Allocator.Quarantine.AwaitGate(space.Gated, fillOrder)
+	} else {
+		fillOrder()
+	}
+}
+
+// fillOrder settles all of received, with as many addresses as the host can give.
+func (d *donor) fillOrder(received order, reply func(result)) {
+	space := d.copySpace(received.Spans)
+	current := d.countSpace(space)
+	spareCount, urgentCount := current.Spare[0], current.LastResortCount
+	if !received.IsLastResort {
+		urgentCount = current.AvailableCount
+		space.Pinned.Clear()
+	}
+	if len(received.Spans) > 0 {
+		// No reserve protects the host's own share of a subnet.
+		spareCount = min(spareCount, (current.AvailableCount+1)/2)
+	}
+	count := max(min(received.Count, spareCount), min(received.UrgentCount, urgentCount))
 	if count == 0 || !d.sender.CanGiveTo(received.Recipient) {
 		d.host.Counters.Increment("refill.refusals_sent")
 		reply(result{SettledCount: received.Count})

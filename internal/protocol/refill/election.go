@@ -7,48 +7,176 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// maxCounterpartCount limits the links that a matchmaker dials to other domains,
-// unless that leaves a domain without any.
-const maxCounterpartCount = 16
+const (
+	// maxRootCount limits the matchmakers of one domain that link to each other. The others are leaves.
+	maxRootCount = 32
+	// hostsPerMatchmaker sets the number of matchmakers in a domain with leaves.
+	hostsPerMatchmaker = 32
+	// maxMeshedDomainCount is the number of domains up to which the roots of all link to each other.
+	maxMeshedDomainCount = hubs.MaxCount + 1
+	// maxCounterpartCount limits the links that a root dials to other domains, unless that leaves one without any.
+	maxCounterpartCount = 16
+)
+
+// role is a host's position in the hierarchy of matchmakers.
+type role uint8
+
+const (
+	// roleNone is a host that is not elected. It matches only its own orders, while no matchmaker answers.
+	roleNone role = iota
+	// roleLeaf knows only its own hosts, and has roots of its domain as parents.
+	roleLeaf
+	// roleSpoke knows its domain, and has roots of hubs as parents.
+	roleSpoke
+	// roleRoot knows its domain and the hubs, and has no parent.
+	roleRoot
+)
 
 // election is one host's view of who the matchmakers are. They have no authority,
 // so hosts whose member tables differ may disagree.
 type election struct {
-	epochs []*epoch.Epoch
-	domain hostid.Domain
-	// hostCounts holds the number of active hosts of each domain.
-	hostCounts map[hostid.Domain]int
-	// matchmakers are those of domain, in the order in which this host tries them.
-	matchmakers []hostid.Node
-	isElected   bool
-	// counterparts are the matchmakers of other domains that an elected host links to.
-	counterparts []hostid.Node
+	host *transfer.Host
+	self hostid.Node
+
+	epochs       []*epoch.Epoch
+	domain       hostid.Domain
+	hasHierarchy bool
+	rosters      map[hostid.Domain]*roster
+
+	role role
+	// matchmakers are those of domain, and parents those above this host. Both are in the order in which it tries them.
+	matchmakers, parents []hostid.Node
+	// peers are the roots of domain, and counterparts those of other domains that this host links to.
+	peers, counterparts []hostid.Node
 }
 
-func holdElection(host *transfer.Host, self hostid.Node) election {
-	e := election{epochs: slices.Clone(host.State.Epochs()), domain: host.Member.Self().Domain}
-	e.hostCounts = make(map[hostid.Domain]int, len(e.epochs))
-	for _, newest := range e.epochs {
-		e.hostCounts[newest.Domain] = len(host.ListActiveNodes(newest.Domain))
+// roster caches what one epoch says about matchmaking, so that a new epoch costs no work for the other domains.
+type roster struct {
+	epoch       *epoch.Epoch
+	activeCount int
+	// matchmakers begins with the roots.
+	matchmakers []hostid.Node
+	rootCount   int
+}
+
+// updateRoles reports whether the member tables or the host's domain have changed.
+func (e *election) updateRoles() bool {
+	domain, hasHierarchy := e.host.Member.Self().Domain, e.host.State.Supports(replica.FeatureMatchmakerHierarchy)
+	if domain == e.domain && hasHierarchy == e.hasHierarchy && slices.Equal(e.epochs, e.host.State.Epochs()) {
+		return false
 	}
-	e.matchmakers = rankNodes(selectMatchmakers(host.ListActiveNodes(e.domain)), self)
-	if e.isElected = slices.Contains(e.matchmakers, self); !e.isElected {
-		return e
+	if hasHierarchy != e.hasHierarchy || e.rosters == nil {
+		e.rosters = map[hostid.Domain]*roster{}
+	}
+	e.epochs, e.domain, e.hasHierarchy = slices.Clone(e.host.State.Epochs()), domain, hasHierarchy
+	own := e.getRoster(domain)
+	e.role, e.parents, e.peers, e.counterparts = roleNone, nil, nil, nil
+	e.matchmakers = rankNodes(own.matchmakers, e.self)
+	index := slices.Index(own.matchmakers, e.self)
+	if index < 0 {
+		return true
 	}
 	// A matchmaker reports to itself, which needs no link and survives any cut.
-	e.matchmakers = slices.Insert(slices.DeleteFunc(e.matchmakers, func(node hostid.Node) bool { return node == self }), 0, self)
-	countPerDomain := min(max(maxCounterpartCount/len(e.epochs), 1), linkCount)
-	for _, newest := range e.epochs {
-		if newest.Domain != e.domain {
-			ranked := rankNodes(selectMatchmakers(host.ListActiveNodes(newest.Domain)), self)
-			e.counterparts = append(e.counterparts, ranked[:min(len(ranked), countPerDomain)]...)
+	others := slices.DeleteFunc(e.matchmakers, func(node hostid.Node) bool { return node == e.self })
+	e.matchmakers = slices.Insert(others, 0, e.self)
+	if index >= own.rootCount {
+		e.role, e.parents = roleLeaf, rankNodes(own.listRoots(), e.self)
+		return true
+	}
+	e.peers = own.listRoots()
+	e.selectRootsOfOtherDomains(own.epoch.Site)
+	return true
+}
+
+// selectRootsOfOtherDomains sets the counterparts of a root, or the parents of a spoke's matchmaker.
+func (e *election) selectRootsOfOtherDomains(site string) {
+	e.role = roleRoot
+	linked := e.epochs
+	if e.hasHierarchy && len(e.epochs) > maxMeshedDomainCount {
+		layout := hubs.ComputeLayout(e.epochs)
+		linked = slices.DeleteFunc(slices.Clone(linked), func(newest *epoch.Epoch) bool { return !layout.IsHub(newest.Site) })
+		if !layout.IsHub(site) {
+			e.role = roleSpoke
+			ranking := layout.RankHubs(site)
+			slices.SortStableFunc(linked, func(first, second *epoch.Epoch) int {
+				return slices.Index(ranking, first.Site) - slices.Index(ranking, second.Site)
+			})
 		}
 	}
-	return e
+	var rankings [][]hostid.Node
+	for _, newest := range linked {
+		if newest.Domain != e.domain {
+			rankings = append(rankings, rankNodes(e.getRoster(newest.Domain).listRoots(), e.self))
+		}
+	}
+	if e.role == roleSpoke {
+		// Consecutive parents are in different hubs, so the loss of one hub leaves a parent.
+		e.parents = interleaveNodes(rankings, maxRootCount)
+	} else {
+		e.counterparts = interleaveNodes(rankings, min(max(maxCounterpartCount/len(linked), 1), linkCount))
+	}
 }
+
+// interleaveNodes returns the first node of each ranking, then the second, and so on up to depth.
+func interleaveNodes(rankings [][]hostid.Node, depth int) (nodes []hostid.Node) {
+	for index := range depth {
+		for _, ranking := range rankings {
+			if index < len(ranking) {
+				nodes = append(nodes, ranking[index])
+			}
+		}
+	}
+	return nodes
+}
+
+func (e *election) getRoster(domain hostid.Domain) *roster {
+	newest := e.host.State.Epoch(domain)
+	if cached := e.rosters[domain]; cached != nil && cached.epoch == newest {
+		return cached
+	}
+	e.rosters[domain] = newRoster(e.host, domain)
+	return e.rosters[domain]
+}
+
+// countActive returns the number of active hosts of domain.
+func (e *election) countActive(domain hostid.Domain) int { return e.getRoster(domain).activeCount }
+
+// countAllActive returns the number of active hosts of all domains.
+func (e *election) countAllActive() (count int) {
+	for _, newest := range e.epochs {
+		count += e.countActive(newest.Domain)
+	}
+	return count
+}
+
+// isInSmallSite reports whether a message to every host of the own domain is affordable.
+func (e *election) isInSmallSite() bool { return e.countActive(e.domain) <= maxSmallHostCount }
+
+// newRoster elects the active hosts with the lowest hashes. A join or a departure replaces at most one of them.
+func newRoster(host *transfer.Host, domain hostid.Domain) *roster {
+	nodes := host.ListActiveNodes(domain)
+	created := &roster{epoch: host.State.Epoch(domain), activeCount: len(nodes)}
+	count := int(math.Ceil(math.Sqrt(float64(len(nodes)))))
+	created.rootCount = count
+	if host.State.Supports(replica.FeatureMatchmakerHierarchy) && count > maxRootCount {
+		count, created.rootCount = max(count, len(nodes)/hostsPerMatchmaker), maxRootCount
+	}
+	for _, node := range nodes {
+		elected := created.matchmakers
+		if len(elected) < count || computeRank(node, 0) < computeRank(elected[count-1], 0) {
+			index, _ := slices.BinarySearchFunc(elected, node, compareRanks(0))
+			created.matchmakers = slices.Insert(elected[:min(len(elected), count-1)], index, node)
+		}
+	}
+	return created
+}
+
+func (r *roster) listRoots() []hostid.Node { return r.matchmakers[:r.rootCount] }
 
 // SelectRelay returns a third host that probably has a link to target, or 0. That is a matchmaker
 // to which target reports, or any host of a site so small that it has no such matchmaker.
@@ -57,10 +185,8 @@ func SelectRelay(host *transfer.Host, target hostid.Node) hostid.Node {
 		if len(newest.ListNodeMembers(target)) == 0 {
 			continue
 		}
-		nodes := host.ListActiveNodes(newest.Domain)
-		// Both calls sort in place, so the matchmakers come first in nodes.
-		rankNodes(selectMatchmakers(nodes), target)
-		for _, node := range nodes {
+		matchmakers := rankNodes(newRoster(host, newest.Domain).matchmakers, target)
+		for _, node := range append(matchmakers, host.ListActiveNodes(newest.Domain)...) {
 			if node != target && node != host.Member.Self().Node {
 				return node
 			}
@@ -69,19 +195,19 @@ func SelectRelay(host *transfer.Host, target hostid.Node) hostid.Node {
 	return 0
 }
 
-// selectMatchmakers returns the square root of the number of nodes. A join or a
-// departure replaces at most one of them.
-func selectMatchmakers(nodes []hostid.Node) []hostid.Node {
-	return rankNodes(nodes, 0)[:int(math.Ceil(math.Sqrt(float64(len(nodes)))))]
+// rankNodes returns a copy of nodes in the rendezvous order of key.
+func rankNodes(nodes []hostid.Node, key hostid.Node) []hostid.Node {
+	return slices.SortedFunc(slices.Values(nodes), compareRanks(key))
 }
 
-// rankNodes sorts nodes in place, in the rendezvous order of key.
-func rankNodes(nodes []hostid.Node, key hostid.Node) []hostid.Node {
-	computeRank := func(node hostid.Node) uint64 {
-		const multiplier = 0x9e3779b97f4a7c15
-		mixed := (uint64(node) + uint64(key)*multiplier) * multiplier
-		return (mixed ^ mixed>>32) * multiplier
+func compareRanks(key hostid.Node) func(first, second hostid.Node) int {
+	return func(first, second hostid.Node) int {
+		return cmp.Compare(computeRank(first, key), computeRank(second, key))
 	}
-	slices.SortFunc(nodes, func(first, second hostid.Node) int { return cmp.Compare(computeRank(first), computeRank(second)) })
-	return nodes
+}
+
+func computeRank(node, key hostid.Node) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	mixed := (uint64(node) + uint64(key)*multiplier) * multiplier
+	return (mixed ^ mixed>>32) * multiplier
 }

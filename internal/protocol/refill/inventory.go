@@ -3,11 +3,8 @@ package refill
 import (
 	"cmp"
 	"slices"
-	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/protocol/refill/transfer"
 )
 
 // inventory describes the addresses of one host, of a matchmaker's hosts or of a
@@ -19,6 +16,18 @@ type inventory struct {
 	// AvailableCount is what urgent demand can take. It excludes pinned addresses.
 	AvailableCount int
 	sizeClasses
+	fallbackCounts
+}
+
+// fallbackCounts matter once a site has no available address. Commit 4c224661 omits them.
+type fallbackCounts struct {
+	// ForeignCount is the AvailableCount of the sources in other domains that only this matchmaker knows.
+	ForeignCount int `cbor:"1,keyasint,omitempty"`
+	// LastResortCount counts all addresses that can be given, also the pinned, withheld and foreign ones.
+	LastResortCount int `cbor:"2,keyasint,omitempty"`
+	// CoveredCount is the number of active hosts whose addresses are counted. Each counts at
+	// only one of its matchmakers, so a sum shows exactly whether any host is missing.
+	CoveredCount int `cbor:"3,keyasint,omitempty"`
 }
 
 // sizeClasses counts the addresses that any demand can take.
@@ -50,12 +59,13 @@ func (i inventory) encodeCounts() inventoryCounts {
 }
 
 // decodeInventory takes the space of a sender that has omitted classes to be contiguous.
-func decodeInventory(counts inventoryCounts, classes sizeClasses) (inventory, error) {
+func decodeInventory(counts inventoryCounts, classes sizeClasses, fallback fallbackCounts) (inventory, error) {
 	if classes == (sizeClasses{}) {
 		classes.Spare, classes.Ready = assumeContiguous(counts.SpareCount), assumeContiguous(counts.ReadyCount)
 	}
-	decoded := inventory{counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, classes}
+	decoded := inventory{counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, classes, fallback}
 	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
+		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount),
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
@@ -64,6 +74,9 @@ func (i *inventory) addInventory(other *inventory) {
 	i.HeldCount += other.HeldCount
 	i.FreeCount += other.FreeCount
 	i.AvailableCount += other.AvailableCount
+	i.ForeignCount += other.ForeignCount
+	i.LastResortCount += other.LastResortCount
+	i.CoveredCount += other.CoveredCount
 	for class := range i.Spare {
 		i.Spare[class] += other.Spare[class]
 		i.Ready[class] += other.Ready[class]
@@ -72,14 +85,21 @@ func (i *inventory) addInventory(other *inventory) {
 
 // subtractAvailable subtracts count from what can be given. The statistics stay.
 func (i inventory) subtractAvailable(count int) inventory {
-	i.AvailableCount = max(0, i.AvailableCount-count)
+	i.ForeignCount = max(0, i.ForeignCount-max(0, count-i.AvailableCount))
+	i.AvailableCount, i.LastResortCount = max(0, i.AvailableCount-count), max(0, i.LastResortCount-count)
 	for class := range i.Spare {
 		i.Spare[class], i.Ready[class] = max(0, i.Spare[class]-count), max(0, i.Ready[class]-count)
 	}
 	return i
 }
 
-func (i inventory) stripOffer() inventory { return i.subtractAvailable(maxInventoryCount) }
+// stripOffer returns only the statistics.
+func (i inventory) stripOffer() inventory {
+	return inventory{Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount}
+}
+
+// canGive reports whether any order could take an address.
+func (i inventory) canGive() bool { return i.AvailableCount > 0 || i.LastResortCount > 0 }
 
 func (i inventory) computeMeanFree() float64 {
 	return float64(i.FreeCount) / float64(max(i.HostCount, 1))
@@ -93,6 +113,11 @@ func (i inventory) isCloseTo(other inventory) bool {
 	// A preferred class matters only in proportion to all spare addresses.
 	isClassClose := func(first, second int) bool {
 		return max(first, second)-min(first, second) <= max(1, i.Spare[0]/4, other.Spare[0]/4)
+	}
+	hasSameFallback := isClose(i.ForeignCount, other.ForeignCount) && i.CoveredCount == other.CoveredCount &&
+		(i.LastResortCount == 0) == (other.LastResortCount == 0)
+	if i.AvailableCount == 0 && !hasSameFallback {
+		return false
 	}
 	return i.Domain == other.Domain && isClose(i.HostCount, other.HostCount) && isClose(i.FreeCount, other.FreeCount) &&
 		isClose(i.AvailableCount, other.AvailableCount) && isClose(i.Spare[0], other.Spare[0]) &&
@@ -135,66 +160,4 @@ func (o siteTotals) computeTargetMean(site inventory) float64 {
 		return float64(part.HeldCount)/float64(max(part.HostCount, 1)) + float64(fleet.HeldCount+fleet.FreeCount)/float64(4*max(fleet.HostCount, 1))
 	}
 	return fleet.computeMeanFree() * computeWeight(site) / max(computeWeight(fleet), 1)
-}
-
-// lazyIntervalFactor is how much longer a publisher delays a small change.
-const lazyIntervalFactor = 20
-
-// publisher sends inventories when they change, at most once per interval.
-type publisher struct {
-	host     *transfer.Host
-	interval time.Duration
-	build    func() []inventory
-	send     func([]inventory)
-	task     *env.Task
-	sent     []inventory
-	sentAt   time.Duration
-	// isOutdated means that one recipient has got different counts since sent.
-	isOutdated bool
-}
-
-func newPublisher(host *transfer.Host, interval time.Duration, build func() []inventory, send func([]inventory)) *publisher {
-	p := &publisher{host: host, interval: interval, build: build, send: send, sentAt: env.DistantPast}
-	p.task = env.NewTask(host, p.publishInventories)
-	return p
-}
-
-// buildInventories strips the offers of a resuming host, which is busy, has outdated tables,
-// and is probably suspended without knowing it. A search still finds its space.
-func (p *publisher) buildInventories() []inventory {
-	current := p.build()
-	if p.host.Network.IsResuming() {
-		for index := range current {
-			current[index] = current[index].stripOffer()
-		}
-	}
-	return current
-}
-
-// publishInventories must follow every change of the inventories.
-func (p *publisher) publishInventories() {
-	now := p.host.Now()
-	if now < p.sentAt+p.interval {
-		p.task.ScheduleWithin(p.sentAt + p.interval - now)
-		return
-	}
-	current, lazyAt := p.buildInventories(), p.sentAt+lazyIntervalFactor*p.interval
-	switch {
-	case !p.isOutdated && slices.Equal(current, p.sent):
-	case !p.isOutdated && now < lazyAt && slices.EqualFunc(current, p.sent, inventory.isCloseTo):
-		p.task.ScheduleWithin(lazyAt - now)
-	default:
-		p.sent, p.sentAt, p.isOutdated = current, now, false
-		p.send(current)
-	}
-}
-
-// buildForOne returns the current inventories, for a message to a single recipient.
-func (p *publisher) buildForOne() []inventory {
-	current := p.buildInventories()
-	if !slices.EqualFunc(current, p.sent, inventory.isCloseTo) {
-		p.isOutdated = true
-		p.task.ScheduleWithin(max(0, p.sentAt+p.interval-p.host.Now()))
-	}
-	return current
 }

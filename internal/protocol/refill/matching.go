@@ -22,6 +22,8 @@ type matching struct {
 	*matchmaker
 	reply     func(result)
 	partCount int
+	// isLastResort is that of the order. Only the parts that find no other address have it.
+	isLastResort bool
 	// excluded holds the recipient, and the sources that have refused a part.
 	excluded []*source
 	// retriesUntil is when the recipient has stopped relying on the order, at the latest.
@@ -31,7 +33,10 @@ type matching struct {
 // matchOrder forwards parts of received until they cover its urgent count and either half of
 // its count or sufficientCount. It returns the rest, and the result that announces the exports.
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
-	current := &matching{matchmaker: m, reply: reply, excluded: []*source{m.sources.hosts.findSource(received.Recipient.ID.Node)}, retriesUntil: m.host.Now() + exportTimeout}
+	current := &matching{
+		matchmaker: m, reply: reply, isLastResort: received.IsLastResort && !received.IsLocal,
+		excluded: []*source{m.sources.hosts.findSource(received.Recipient.ID.Node)}, retriesUntil: m.host.Now() + exportTimeout,
+	}
 	return current.forwardParts(received)
 }
 
@@ -43,19 +48,23 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 			break
 		}
 		selected, count, class := m.sources.selectSource(rest, m.excluded)
+		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
+		if selected == nil && m.isLastResort && rest.UrgentCount > 0 {
+			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
+		}
 		if selected == nil {
 			break
 		}
-		if requested.MaxPartSize > 0 && selected.scope != scopeSite {
+		if requested.MaxPartSize > 0 && selected.scope < scopeSite {
 			count = min(count, max(requested.MaxPartSize, 1<<class))
 		}
 		var part order
 		part, rest = rest.splitAtCount(count)
-		switch selected.scope {
-		case scopeHost:
+		if selected.scope == scopeHost {
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
 			part.MinClass, part.RequiredCount = class, part.UrgentCount
-		case scopeSite:
+		}
+		if selected.isForeign() {
 			exports.ExportCount += part.Count
 		}
 		if m.isCollected(selected, part) && m.host.IsOwnDomain(part.Recipient.ID.Domain) {
@@ -63,6 +72,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		m.forwardPart(selected, part)
 	}
+	rest.IsLastResort = m.isLastResort
 	return rest, exports
 }
 
@@ -70,6 +80,14 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 // That saves a round trip to the recipient, whose machine may be saturated.
 func (m *matching) forwardPart(selected *source, part order) {
 	m.partCount++
+	if selected.scope == scopeFleet {
+		// A parent makes the further attempts itself.
+		m.forwardOrder(selected, part, func(answer result) error {
+			m.reply(answer)
+			return nil
+		})
+		return
+	}
 	// missingCount is the urgent count that can no longer come, once it is positive.
 	missingCount := part.UrgentCount - part.Count
 	handleResult := func(answer result) error {
@@ -110,7 +128,7 @@ func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
 }
 
 func (m *matchmaker) isCollected(selected *source, part order) bool {
-	return selected.scope != scopeSite && selected.node != m.host.Member.Self().Node && m.canCollectFor(part.Recipient)
+	return selected.scope < scopeSite && !selected.isForeign() && selected.node != m.host.Member.Self().Node && m.canCollectFor(part.Recipient)
 }
 
 // collectPart orders part for this host, and exports each grant to the recipient. The

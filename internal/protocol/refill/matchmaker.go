@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -13,16 +13,16 @@ const (
 	orderQueueTimeout = 400 * time.Millisecond
 )
 
-// matchmaker splits orders among the sources that report to it. Every host is one,
-// but only the elected hosts are reported to.
+// matchmaker splits orders among its sources. Every host is one, but only the elected hosts are reported to.
 type matchmaker struct {
-	host     *transfer.Host
-	calls    *callTable
-	sources  *sourceTables
-	exchange *totalsExchange
-	sender   *transfer.Sender
-	local    *donor
-	balancer *balancer
+	host    *transfer.Host
+	calls   *callTable
+	sources *sourceTables
+	sender  *transfer.Sender
+	local   *donor
+	search  *search
+	// handleChange runs after a result or an order has changed a source to the given inventory.
+	handleChange func(inventory)
 	// queue holds at most one order per recipient, oldest first.
 	queue []queuedOrder
 }
@@ -33,50 +33,51 @@ type queuedOrder struct {
 	expiresAt time.Duration
 }
 
-func newMatchmaker(host *transfer.Host, self hostid.Node, sender *transfer.Sender, calls *callTable, local *donor) *matchmaker {
-	m := &matchmaker{host: host, sender: sender, local: local, calls: calls, sources: newSourceTables(host)}
-	m.exchange = newTotalsExchange(host, self, m.sources, sender.CanExport)
-	m.balancer = newBalancer(host, sender, m.sources, m.forwardOrder)
+func newMatchmaker(shared *topology, calls *callTable, local *donor, handleChange func(inventory)) *matchmaker {
+	m := &matchmaker{host: local.host, sender: local.sender, local: local, calls: calls, sources: newSourceTables(local.host)}
+	m.handleChange = func(current inventory) {
+		if current.canGive() {
+			m.matchQueuedOrders()
+		}
+		handleChange(current)
+	}
+	m.search = newSearch(shared, m)
 	return m
 }
 
-func (m *matchmaker) setElection(current election) {
-	m.exchange.setElection(current)
-	m.balancer.election = current
-}
-
-func (m *matchmaker) handleLinkChange(node hostid.Node) {
-	m.exchange.handleLinkChange(node)
-}
-
-func (m *matchmaker) storeInventory(described scope, from hostid.Node, current inventory) {
-	if m.exchange.storeInventory(described, from, current) {
-		m.balancer.scheduleRun()
-	}
-	if current.AvailableCount > 0 {
-		m.matchQueuedOrders()
-	}
-	m.exchange.publishTotals()
+// handleLocalOrder handles an order of this host. As with a message, handle runs in a later event.
+func (m *matchmaker) handleLocalOrder(received order, handle func(result) error) {
+	m.handleOrder(received, func(answer result) {
+		m.host.Post(func() {
+			if err := handle(answer); err != nil {
+				m.host.Logger.Warn("malformed grant dropped", "donor", answer.Donor, "reason", err)
+			}
+		})
+	})
 }
 
 func (m *matchmaker) handleOrder(received order, reply func(result)) {
-	if received.Scope == scopeFleet && m.host.Network.IsResuming() {
-		// Its tables are outdated and its machine is busy. The timeout leads to another matchmaker.
-		return
-	}
-	switch received.Scope {
-	case scopeGroup:
-		m.matchAndAnswer(received, m.exchange.group.attachInventory(reply))
-	case scopeSite:
-		if reply = m.exchange.site.attachInventory(reply); m.canMatchFor(received.Recipient) {
-			m.matchAndAnswer(received, reply)
-		} else {
-			reply(result{SettledCount: received.Count})
+	switch {
+	case received.Count == 0:
+		reply(result{})
+		if received.HasWaiters {
+			m.search.floodProbe(received)
+		}
+	case !m.canMatchFor(received.Recipient):
+		reply(result{SettledCount: received.Count})
+	case received.Scope == scopeFleet:
+		if received.HasWaiters && received.MaxPartSize > 0 {
+			m.search.checkSources()
+		}
+		rest := m.matchAndAnswer(received, reply)
+		m.queueOrder(rest, reply)
+		if rest.Count == received.Count {
+			m.search.runRound(received)
 		}
 	default:
-		m.queueOrder(m.matchAndAnswer(received, reply), reply)
+		m.matchAndAnswer(received, reply)
 	}
-	m.exchange.publishTotals()
+	m.handleChange(inventory{})
 }
 
 // matchAndAnswer returns the part of received that has no source.
@@ -94,33 +95,50 @@ func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
 // forwardOrder passes on every result that has progress.
 func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(result) error) {
 	m.host.Counters.Increment("refill.orders_forwarded")
-	table, sentAt, isAnswered := m.sources.getTable(selected.scope), m.host.Now(), false
-	debitCount := sent.Count
-	if selected.scope != scopeHost {
-		debitCount *= linkCount
+	table, sentAt, isAnswered, isForeign := selected.table, m.host.Now(), false, selected.isForeign()
+	switch sent.Scope = selected.scope; sent.Scope {
+	case scopeHost:
+		selected.inventory = selected.subtractAvailable(sent.Count)
+	case scopeGroup, scopeSite:
+		selected.inventory = selected.subtractAvailable(sent.Count * linkCount)
 	}
-	selected.inventory, selected.orderedAt = selected.subtractAvailable(debitCount), min(selected.orderedAt, sentAt)
-	sent.Scope = selected.scope
+	selected.orderedAt = min(selected.orderedAt, sentAt)
 	m.calls.sendOrder(selected.node, sent, func(answer result) error {
-		current, err := decodeInventory(answer.Counts, answer.Classes)
+		current, err := answer.decodeInventory()
 		if err != nil {
 			return err
 		}
 		if !isAnswered {
 			isAnswered, table.latency = true, averageLatency(table.latency, m.host.Now()-sentAt)
 		}
+		if answer.isFinal {
+			answer.SettledCount = sent.Count
+		}
 		if answer.hasProgress() {
-			// One outdated total does not show that there is no source.
 			err = handle(result{
-				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || sent.Scope == scopeSite,
+				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || isForeign,
 				IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,
+				// One outdated total does not show that there is no source. Only a parent knows that.
+				IsExhausted: answer.IsExhausted && sent.Scope == scopeFleet,
 			})
 		}
-		if table.findSource(selected.node) != nil {
-			m.storeInventory(sent.Scope, selected.node, current)
+		if selected.orderedAt = env.DistantFuture; sent.Scope != scopeFleet {
+			selected.storeAnswer(current)
+			m.handleChange(current)
 		}
 		return err
 	})
+}
+
+// findQueuedOrder returns the most pressing order that waits for a source.
+func (m *matchmaker) findQueuedOrder() (selected order, found bool) {
+	for _, queued := range m.queue {
+		isMorePressing := !selected.IsLastResort && (!selected.HasWaiters || queued.IsLastResort)
+		if queued.Count > 0 && !queued.IsLocal && m.host.Now() < queued.expiresAt && isMorePressing {
+			selected, found = queued.order, true
+		}
+	}
+	return selected, found
 }
 
 // queueOrder replaces the recipient's queued order with the urgent part of rest.
@@ -136,15 +154,20 @@ func (m *matchmaker) queueOrder(rest order, reply func(result)) {
 	}
 }
 
+// matchQueuedOrders stops at the first order without a source, apart from those that accept more addresses.
 func (m *matchmaker) matchQueuedOrders() {
-	now := m.host.Now()
-	for len(m.queue) > 0 {
-		if oldest := m.queue[0]; oldest.Count > 0 && now < oldest.expiresAt {
-			if rest, _ := m.matchOrder(oldest.order, oldest.reply); rest.Count == oldest.Count {
-				return
-			}
-			m.host.Counters.Increment("refill.queued_orders_matched")
+	now, queue, isExhausted := m.host.Now(), m.queue, false
+	m.queue = nil
+	for _, queued := range queue {
+		if queued.Count == 0 || now >= queued.expiresAt {
+			continue
 		}
-		m.queue = m.queue[1:]
+		if !isExhausted || queued.IsLastResort {
+			if rest, _ := m.matchOrder(queued.order, queued.reply); rest.Count < queued.Count {
+				m.host.Counters.Increment("refill.queued_orders_matched")
+				continue
+			}
+		}
+		m.queue, isExhausted = append(m.queue, queued), true
 	}
 }

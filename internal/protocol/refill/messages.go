@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -23,20 +21,20 @@ const (
 	scopeGroup
 	scopeSite
 	scopeFleet
+	// scopeChild is a group in a report to a parent. An order to that group has scopeGroup.
+	scopeChild
 )
 
 // report tells a matchmaker the sender's inventory. One without hosts withdraws it.
 type report struct {
-	Scope   scope           `cbor:"1,keyasint,omitempty"`
-	Counts  inventoryCounts `cbor:"2,keyasint"`
-	Classes sizeClasses     `cbor:"3,keyasint,omitzero"`
+	Scope    scope           `cbor:"1,keyasint,omitempty"`
+	Counts   inventoryCounts `cbor:"2,keyasint"`
+	Classes  sizeClasses     `cbor:"3,keyasint,omitzero"`
+	Fallback fallbackCounts  `cbor:"4,keyasint,omitzero"`
 }
 
-func newReport(described scope, current inventory) report {
-	return report{described, current.encodeCounts(), current.sizeClasses}
-}
-
-// order asks a matchmaker, or with scopeHost a donor, for free addresses.
+// order asks a matchmaker, or with scopeHost a donor, for free addresses. With a Count of 0
+// it is a probe: a donor answers with its inventory, and so does a matchmaker, which with HasWaiters also floods it.
 type order struct {
 	ID        uint32              `cbor:"1,keyasint,omitempty"`
 	Recipient ownership.Recipient `cbor:"2,keyasint"`
@@ -52,6 +50,14 @@ type order struct {
 	MinClass int `cbor:"8,keyasint,omitempty"`
 	// IsLocal keeps the order inside the site, because pending exports already cover it.
 	IsLocal bool `cbor:"9,keyasint,omitempty"`
+	// HasWaiters means that a request waits for the order.
+	HasWaiters bool `cbor:"10,keyasint,omitempty"`
+	// IsLastResort lets UrgentCount take pinned and withheld addresses, if there are no others.
+	IsLastResort bool `cbor:"11,keyasint,omitempty"`
+	// Spans, if not empty, hold the addresses that the recipient accepts.
+	Spans []block.Span `cbor:"12,keyasint,omitempty"`
+	// SamplingPeriod n is positive in a flooded probe, and asks a random one in n hosts to answer.
+	SamplingPeriod uint32 `cbor:"13,keyasint,omitempty"`
 }
 
 // splitAtCount returns the first count addresses of the order, the urgent and required ones first, and the rest.
@@ -79,11 +85,21 @@ type result struct {
 	IsExhausted bool           `cbor:"4,keyasint,omitempty"`
 	Donor       hostid.Node    `cbor:"5,keyasint,omitempty"`
 	Grant       transfer.Grant `cbor:"6,keyasint,omitzero"`
-	// Counts and Classes are the sender's inventory, for the scope of the order.
-	Counts  inventoryCounts `cbor:"7,keyasint,omitzero"`
-	Classes sizeClasses     `cbor:"9,keyasint,omitzero"`
-	// remaining is set only for a spaceReply.
-	remaining offer
+	// Counts, Classes and Fallback are the sender's inventory, for the scope of the order.
+	Counts   inventoryCounts `cbor:"7,keyasint,omitzero"`
+	Classes  sizeClasses     `cbor:"9,keyasint,omitzero"`
+	Fallback fallbackCounts  `cbor:"11,keyasint,omitzero"`
+	// isFinal marks a spaceReply, which settles all of its order.
+	isFinal bool
+}
+
+func (r result) withInventory(current inventory) result {
+	r.Counts, r.Classes, r.Fallback = current.encodeCounts(), current.sizeClasses, current.fallbackCounts
+	return r
+}
+
+func (r result) decodeInventory() (inventory, error) {
+	return decodeInventory(r.Counts, r.Classes, r.Fallback)
 }
 
 // hasProgress reports whether r settles or exports a part of its order, or has a grant.
@@ -91,142 +107,93 @@ func (r result) hasProgress() bool {
 	return r.SettledCount > 0 || r.ExportCount > 0 || !r.Grant.IsEmpty()
 }
 
-// spaceRequest asks a donor directly.
-type spaceRequest struct {
-	ID        uint32              `cbor:"1,keyasint,omitempty"`
-	Recipient ownership.Recipient `cbor:"2,keyasint"`
-	// Count is the most addresses to grant. 0 asks only for the donor's offer.
-	Count       uint32 `cbor:"3,keyasint,omitempty"`
-	UrgentCount uint32 `cbor:"4,keyasint,omitempty"`
-	// Earlier releases used keys 5 and 6.
-	Filter addressFilter `cbor:"7,keyasint,omitzero"`
-	// SamplingPeriod is that of a query, if the request is flooded.
-	SamplingPeriod uint32 `cbor:"8,keyasint,omitempty"`
-}
-
-// addressFilter selects the addresses that a direct request accepts.
-type addressFilter struct {
-	// Spans, if not empty, hold them.
-	Spans         []block.Span `cbor:"2,keyasint,omitempty"`
-	AcceptsPinned bool         `cbor:"3,keyasint,omitempty"`
-}
-
-// spaceReply answers a spaceRequest. Without Records it is a refusal.
-type spaceReply struct {
-	ID      uint32       `cbor:"1,keyasint,omitempty"`
-	Records ring.Records `cbor:"2,keyasint,omitempty"`
-	// Remaining is what the donor could still give to the requester.
-	Remaining offer             `cbor:"3,keyasint"`
-	Delays    []allocator.Delay `cbor:"5,keyasint,omitempty"`
-}
-
-// offer states what a host could give. It reserves nothing.
-type offer struct {
-	_      struct{} `cbor:",toarray"`
-	Domain hostid.Domain
-	Node   hostid.Node
-	// SpareCount excludes the host's reserve. AvailableCount is what urgent demand can take,
-	// and TotalCount adds the pinned addresses.
-	SpareCount, TotalCount, AvailableCount uint32
-}
-
-// query is flooded by a host that matchmaking has not helped.
-type query struct {
-	Domain hostid.Domain `cbor:"1,keyasint,omitempty"`
-	// SamplingPeriod n asks a random one in n hosts to offer. 0 asks all.
-	SamplingPeriod uint32 `cbor:"2,keyasint,omitempty"`
-}
-
-// offerList is flooded by the sender of a query, for the hosts that have suppressed theirs.
-type offerList struct {
-	Offers []offer `cbor:"1,keyasint,omitempty"`
-}
-
-func (r *Refill) registerHandlers(self hostid.Node) {
-	router := messageRouter{r.host.Network, self, r.Timeouts}
-	registerHandler(router, messaging.KindSpaceRequest, r.donor.handleSpaceRequest)
-	messaging.Register(r.host.Network, messaging.KindSpaceReply, r.handleSpaceReply)
-	registerHandler(router, messaging.KindSearch, r.search.flood.handleQuery)
-	registerHandler(router, messaging.KindOffer, r.search.flood.handleOffer)
-	registerHandler(router, messaging.KindOfferList, r.search.flood.handleOfferList)
-	registerHandler(router, messaging.KindInventoryReport, func(from hostid.Node, received *report) error {
-		if received.Scope >= scopeFleet {
-			return fmt.Errorf("refill: a report has scope %d", received.Scope)
-		}
-		current, err := decodeInventory(received.Counts, received.Classes)
-		if err == nil {
-			r.matchmaker.storeInventory(received.Scope, from, current)
-		}
-		return err
+// registerHandlers registers those of the market's messages.
+func (m *market) registerHandlers() {
+	registerHandler(m, messaging.KindInventoryReport, m.handleReport)
+	registerHandler(m, messaging.KindSpaceTotals, m.handleTotals)
+	registerHandler(m, messaging.KindOrder, func(from hostid.Node, received *order) error {
+		return m.handleOrder(*received, func(answer result) {
+			answer.ID = received.ID
+			m.host.Network.Send(from, messaging.KindOrderResult, answer)
+		})
 	})
-	registerHandler(router, messaging.KindSpaceTotals, func(from hostid.Node, received *encodedSiteTotals) error {
-		sites := make(siteTotals, len(*received))
-		for index, counts := range *received {
-			var err error
-			if sites[index], err = decodeInventory(counts, sizeClasses{}); err != nil {
-				return err
-			}
-		}
-		r.demand.sites = sites
-		r.links.handleTotals(from, sites)
-		r.retryRequests()
-		return nil
-	})
-	registerHandler(router, messaging.KindOrder, r.handleOrder)
-	registerHandler(router, messaging.KindOrderResult, func(from hostid.Node, received *result) error {
+	registerHandler(m, messaging.KindOrderResult, func(from hostid.Node, received *result) error {
 		if err := checkCounts(received.SettledCount, received.ExportCount); err != nil {
 			return err
 		}
-		return r.calls.handleResult(from, *received)
+		m.topology.matchmakerLinks.setState(from, linkHealthy)
+		return m.calls.handleResult(from, *received)
 	})
-}
-
-func (r *Refill) handleOrder(from hostid.Node, received *order) error {
-	if err := checkCounts(received.Count, received.UrgentCount, received.Count-received.UrgentCount, received.MaxPartSize, received.RequiredCount); err != nil {
-		return err
-	}
-	if received.Scope > scopeFleet || received.MinClass < 0 || received.MinClass > maxClass {
-		return fmt.Errorf("refill: an order has scope %d and size class %d", received.Scope, received.MinClass)
-	}
-	reply := func(answer result) {
-		answer.ID = received.ID
-		r.host.Network.Send(from, messaging.KindOrderResult, answer)
-	}
-	if received.Scope != scopeHost {
-		r.matchmaker.handleOrder(*received, reply)
-		return nil
-	}
-	r.serveWaiters()
-	r.donor.fillOrder(*received, addressFilter{}, r.links.reporter.attachInventory(reply))
-	return nil
-}
-
-func (r *Refill) handleSpaceReply(from hostid.Node, reply *spaceReply) error {
-	if err := cmp.Or(transfer.CheckSender(from, reply.Remaining.Node), reply.Records.Validate(r.host.State.Plan().Size())); err != nil {
-		return err
-	}
-	// An empty reply must not end the search for the other hosts on this side of a cut.
-	if len(reply.Records) > 0 || reply.Remaining.TotalCount > 0 {
-		r.Timeouts.RecordContact()
-	}
-	grant := transfer.Grant{Records: reply.Records, Delays: reply.Delays}
-	return r.calls.handleResult(from, result{ID: reply.ID, Donor: from, Grant: grant, remaining: reply.Remaining})
-}
-
-type messageRouter struct {
-	network  messaging.Network
-	self     hostid.Node
-	timeouts *Timeouts
+	m.registerLegacyHandlers()
 }
 
 // registerHandler records each contact with a peer.
-func registerHandler[Body any](router messageRouter, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
-	messaging.Register(router.network, kind, func(from hostid.Node, body *Body) error {
-		if from != router.self {
-			router.timeouts.RecordContact()
+func registerHandler[Body any](m *market, kind messaging.Kind, handle func(hostid.Node, *Body) error) {
+	messaging.Register(m.host.Network, kind, func(from hostid.Node, body *Body) error {
+		if from != m.topology.self {
+			m.timeouts.RecordContact()
 		}
 		return handle(from, body)
 	})
+}
+
+func (m *market) handleReport(from hostid.Node, received *report) error {
+	if received.Scope == scopeFleet || received.Scope > scopeChild {
+		return fmt.Errorf("refill: a report has scope %d", received.Scope)
+	}
+	current, err := decodeInventory(received.Counts, received.Classes, received.Fallback)
+	if err == nil {
+		m.exchange.storeReport(received.Scope, from, current)
+		m.matchmaker.handleChange(current)
+	}
+	return err
+}
+
+func (m *market) handleTotals(from hostid.Node, received *encodedSiteTotals) error {
+	sites := make(siteTotals, len(*received))
+	for index, counts := range *received {
+		var err error
+		if sites[index], err = decodeInventory(counts, sizeClasses{}, fallbackCounts{}); err != nil {
+			return err
+		}
+	}
+	if m.exchange.storeParentTotals(from, sites) {
+		m.matchmaker.handleChange(inventory{AvailableCount: 1})
+	}
+	if m.reporter.storeTotals(from, sites) {
+		m.demand.sites = sites
+		m.retryRequests()
+	}
+	return nil
+}
+
+func (m *market) handleOrder(received order, reply func(result)) error {
+	if err := received.checkFields(m.host); err != nil {
+		return err
+	}
+	switch {
+	case received.Scope == scopeHost && received.Count == 0:
+		m.matchmaker.search.recordProbe(received)
+		m.donor.answerProbe(received, reply)
+	case received.Scope == scopeHost:
+		m.serveWaiters()
+		m.donor.handleOrder(received, m.reporter, reply)
+	case received.Scope == scopeGroup:
+		m.matchmaker.handleOrder(received, m.exchange.selectGroupPublisher().attachInventory(reply))
+	case received.Scope == scopeSite:
+		m.matchmaker.handleOrder(received, m.exchange.site.attachInventory(reply))
+	case !m.host.Network.IsResuming():
+		// A resuming host has outdated tables and a busy machine. The timeout leads to another matchmaker.
+		m.matchmaker.handleOrder(received, reply)
+	}
+	return nil
+}
+
+func (o order) checkFields(host *transfer.Host) error {
+	if o.Scope > scopeFleet || o.MinClass < 0 || o.MinClass > maxClass {
+		return fmt.Errorf("refill: an order has scope %d and size class %d", o.Scope, o.MinClass)
+	}
+	return cmp.Or(checkCounts(o.Count, o.UrgentCount, o.Count-o.UrgentCount, o.MaxPartSize, o.RequiredCount), host.CheckSpans(o.Spans))
 }
 
 func checkCounts(counts ...int) error {

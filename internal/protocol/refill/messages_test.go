@@ -30,12 +30,10 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 		body      any
 	}
 	testCases := []testCase{
-		{0, body{2: other, 3: 10}},
+		{0, body{2: other}},
 		{0, body{2: self, 7: body{2: [][]int{{0, 300}}}}},
 		{1, body{3: otherOffer}},
 		{1, body{2: outside, 3: ownOffer}},
-		{3, otherOffer},
-		{4, body{1: slices.Repeat([]any{ownOffer}, 65)}},
 		{6, body{1: other, 2: []any{[]any{refilltest.FindLowestFree(receiver), ""}}}},
 		{6, body{1: self, 2: []any{[]any{refilltest.FindLowestFree(receiver), ""}, []any{uint32(math.MaxUint32), ""}}}},
 		{6, body{1: self, 2: slices.Repeat([]any{[]any{refilltest.FindLowestFree(receiver), ""}}, 1025)}},
@@ -50,9 +48,12 @@ func TestMalformedMessagesAreRejectedAndChangeNothing(t *testing.T) {
 		{13, []any{negative}},
 		{14, body{2: self, 3: 1, 4: 2}},
 		{14, body{2: self, 3: 1, 5: 4}},
+		{14, body{2: self, 3: 1, 12: [][]int{{0, 300}}}},
+		{12, body{1: 5}},
+		{12, body{4: body{2: -1}}},
 		{15, body{2: -1}},
 	}
-	for _, kindIndex := range []messaging.Kind{0, 1, 2, 3, 4, 6, 7, 9, 10, 11, 12, 13, 14, 15} {
+	for _, kindIndex := range []messaging.Kind{0, 1, 2, 6, 7, 9, 10, 11, 12, 13, 14, 15} {
 		testCases = append(testCases, testCase{kindIndex, "text"})
 	}
 	digest := receiver.Node.Replica.Ring().Digest()

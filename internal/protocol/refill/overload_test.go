@@ -13,7 +13,6 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -70,20 +69,23 @@ func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
 	}
 }
 
-// The hosts have had recent starts, so all of them order the released addresses at once. About one seed in five fails.
+// The hosts have had recent starts, so all of them order the released addresses at once.
 func TestStartAmongBusyHostsThatAllOrderIsServed(t *testing.T) {
-	var violation error
-	for seed := uint64(0); seed < 128 && violation == nil; seed++ {
-		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 8, 8, 8)
-		fillEvenly(t, cluster)
-		cluster.Network.CPUShare = 0.002
-		sites[0][7].ReleaseAll()
-		cluster.RunFor(2 * time.Second)
-		isDone := false
-		enqueueRequest(cluster, sites[0][2], func(err error) { violation, isDone = err, true })
-		require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
+	for seed := range uint64(128) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 8, 8, 8)
+			fillEvenly(t, cluster)
+			cluster.Network.CPUShare = 0.002
+			sites[0][7].ReleaseAll()
+			cluster.RunFor(2 * time.Second)
+			var result error
+			isDone := false
+			enqueueRequest(cluster, sites[0][2], func(err error) { result, isDone = err, true })
+			require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
+			require.NoError(t, result)
+		})
 	}
-	knownbug.ExpectFailure(t, "K28", violation, "no reachable host has granted one")
 }
 
 // countDuringSlowGrant returns the increase of a host's counters during a start that waits for a grant. Messages to

@@ -1,18 +1,17 @@
 package refill
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
-	// maxLocalOrderCount limits the orders to matchmakers that wait for a grant while demand
-	// is urgent. maxOrderCount limits all orders to matchmakers, and separately the direct ones.
+	// maxLocalOrderCount limits the orders that wait for a grant while demand is urgent, and maxOrderCount all orders.
 	maxLocalOrderCount = 2
 	maxOrderCount      = 6
 	// spreadCount is the number of donors that share an order while some are silent.
@@ -29,7 +28,14 @@ const (
 	maxAttemptCount = 3
 	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
 	reserveRetryDelay = 10 * time.Second
+	// lastResortDelay is how long a request waits before it accepts a pinned address, or one that its owner
+	// withholds. By then a search has asked every host for another. While an export is on its way,
+	// maxLastResortDelay leaves only the time for one grant inside the site.
+	lastResortDelay    = 600 * time.Millisecond
+	maxLastResortDelay = 1250 * time.Millisecond
 )
+
+var refusalBackoff = backoff.Policy{Initial: time.Millisecond, Limit: 256 * time.Millisecond}
 
 // orderState says on which unsettled parts of an order the host relies.
 type orderState uint8
@@ -44,8 +50,7 @@ const (
 
 // sentOrder is an order that the host has sent.
 type sentOrder struct {
-	state orderState
-	// matchmaker is 0 for a direct request.
+	state      orderState
 	matchmaker hostid.Node
 	sentAt     time.Duration
 	// roundTrip is the time from sentAt to the matchmaker's first result, or 0 without one.
@@ -55,41 +60,32 @@ type sentOrder struct {
 	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
 	unsettledCount, exportCount             int
 	isUrgent, isLocal, isAnswered, hasGrant bool
-	// isLastResort means that the matchmaker was already silent.
-	isLastResort bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
 	isQueued bool
 }
 
 // requester orders what the host lacks, and orders again after a timeout.
 type requester struct {
-	host   *transfer.Host
-	sender *transfer.Sender
-	calls  *callTable
+	*market
+	// local is the matchmaker on this host.
+	local  *matchmaker
 	budget *retryBudget
-	limit  *syncLimit
-	links  *matchmakerLinks
-	search *search
-	// handleProgress runs after each result.
-	handleProgress func()
+	// spans, if not empty, hold the addresses that the requester accepts.
+	spans []block.Span
 
 	// orders are those that may still be filled.
 	orders []*sentOrder
 	// failureCount counts the orders without a grant since the last one with.
 	failureCount int
-	// isMatchmakingFailing means that the last order to a matchmaker had no grant.
-	isMatchmakingFailing bool
 	// hasSilentDonors means that the last order to end was matched, and then timed out.
 	hasSilentDonors bool
 	// filledOrderSentAt is the highest sentAt of the orders with a grant.
 	filledOrderSentAt time.Duration
-	// exhaustedUntil allows searches after a matchmaker has found no source.
-	exhaustedUntil time.Duration
-	// timedOutAt is when an order last timed out.
-	timedOutAt time.Duration
-	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent
-	// orders to a matchmaker.
+	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent ones to refusedBy.
 	retryAt, urgentRetryAt time.Duration
+	refusedBy              hostid.Node
+	// isLastResort means that a request has waited long enough to take a pinned address.
+	isLastResort bool
 	// localRetryAt delays the orders that repeat a pending export inside the site.
 	localRetryAt time.Duration
 	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
@@ -97,9 +93,8 @@ type requester struct {
 	lastFreeCount int
 }
 
-func newRequester(host *transfer.Host, sender *transfer.Sender, calls *callTable, budget *retryBudget, limit *syncLimit,
-	links *matchmakerLinks, finder *search, handleProgress func()) *requester {
-	return &requester{host: host, sender: sender, calls: calls, budget: budget, limit: limit, links: links, search: finder, handleProgress: handleProgress, timedOutAt: env.DistantPast}
+func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans []block.Span) *requester {
+	return &requester{market: owner, local: local, budget: budget, spans: spans}
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -113,88 +108,54 @@ func (r *requester) postponeReserve() {
 // time at which it must run again. timerDelay is how late this run is.
 func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
-	r.search.filter.AcceptsPinned = need.longestWait >= r.computePinnedDelay()
+	r.budget.mayHedge = need.waiterCount == 0 && r.topology.isInSmallSite()
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
 		r.resumeOrders()
 	}
 	r.expireOrders(timerDelay)
 	r.orders = slices.DeleteFunc(r.orders, r.isLostOrSettled)
-	nextAt := env.DistantFuture
+	nextAt := r.updateLastResort(need)
 	if need.missingCount > 0 {
-		nextAt = r.sendDueOrders(need)
+		nextAt = min(nextAt, r.sendDueOrder(need))
 	}
-	nextAt = min(nextAt, r.runSearch(need))
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
 	}
 	return nextAt
 }
 
-// runSearch looks for the donors that no matchmaker knows. It returns the loop time at which it must run again.
-func (r *requester) runSearch(need shortage) time.Duration {
-	if searchAt := r.computeSearchTime(); r.host.Now() < searchAt {
-		return searchAt
+// updateLastResort returns the loop time at which it must run again.
+func (r *requester) updateLastResort(need shortage) time.Duration {
+	delay := lastResortDelay
+	if slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.isAnswered && sent.exportCount > 0 }) {
+		delay = maxLastResortDelay
 	}
-	if r.reliesOnMatchmaker() {
+	wasLastResort := r.isLastResort
+	r.isLastResort = need.longestWait >= delay
+	if r.isLastResort && !wasLastResort {
+		r.urgentRetryAt = 0
+	}
+	if r.isLastResort || need.waiterCount == 0 {
 		return env.DistantFuture
 	}
-	hasRecentTimeout := r.host.Now()-r.timedOutAt < 2*RequestTimeout
-	if need.waiterCount > 0 {
-		return r.search.searchFleet(need.waiterCount, need.longestWait, hasRecentTimeout)
-	}
-	if need.urgentCount > 0 && r.isMatchmakingFailing && hasRecentTimeout {
-		r.search.probeBeforeExhaustion(r.timedOutAt)
-	}
-	return env.DistantFuture
-}
-
-// reliesOnMatchmaker reports whether a search would only add load. In a large site, only an answer
-// that there is no source, or the loss of all links to matchmakers, justifies one.
-func (r *requester) reliesOnMatchmaker() bool {
-	matchmaker, _ := r.links.selectMatchmaker()
-	return matchmaker != 0 && r.host.Now() >= r.exhaustedUntil && r.isInLargeSite()
-}
-
-func (r *requester) isInLargeSite() bool { return r.search.countSiteMembers() > maxProbedSiteSize }
-
-// computeSearchTime returns the earliest loop time at which the host may probe, dial or flood. A matchmaker that
-// has answered an order without settling it has found a source, and a search would only delay that source's grant.
-func (r *requester) computeSearchTime() time.Duration {
-	searchAt := env.DistantPast
-	for _, sent := range r.orders {
-		if sent.unsettledCount > 0 {
-			searchAt = max(searchAt, sent.sentAt+sent.scaleRoundTrip(searchRoundTripCount))
-		}
-	}
-	return searchAt
-}
-
-// computePinnedDelay leaves pinned addresses alone for longer while others are on their way.
-func (r *requester) computePinnedDelay() time.Duration {
-	if slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.matchmaker != 0 && sent.isAnswered && sent.exportCount > 0 }) {
-		return maxPinnedDelay
-	}
-	return pinnedDelay
+	return r.host.Now() + delay - need.longestWait
 }
 
 func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 	if pending.state == hasEnded {
 		return env.DistantFuture
 	}
-	timeout := max(pending.scaleRoundTrip(retryRoundTripCount), r.budget.computeTimeout(!pending.awaitsGrant()))
-	if r.isInLargeSite() {
-		timeout = max(timeout, minLargeSiteTimeout)
-	}
+	timeout := max(min(retryRoundTripCount*pending.roundTrip, exportTimeout), r.budget.computeTimeout(!pending.awaitsGrant()))
 	return pending.sentAt + timeout + pending.extension
 }
 
-// sizeOrder returns the order for what the pending orders that match isCounted do not cover,
+// sizeOrder returns the order for what the pending orders do not cover,
 // and how many of those wait for a grant. Its Count may be 0.
-func (r *requester) sizeOrder(need shortage, isCounted func(*sentOrder) bool) (sized order, localOrderCount int) {
+func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) {
 	missingCount, urgentCount, urgentExportCount, orderCount := need.missingCount, need.urgentCount, 0, 0
 	for _, pending := range r.orders {
-		if pending.state == hasEnded || !isCounted(pending) {
+		if pending.state == hasEnded {
 			continue
 		}
 		orderCount++
@@ -216,7 +177,11 @@ func (r *requester) sizeOrder(need shortage, isCounted func(*sentOrder) bool) (s
 	}
 	if urgentCount > 0 {
 		sized.UrgentCount = urgentCount + need.extraUrgentCount
-		sized.IsLocal = urgentCount <= urgentExportCount
+		sized.IsLocal = urgentCount <= urgentExportCount && !r.isLastResort
+		sized.HasWaiters, sized.IsLastResort = need.waiterCount > 0, r.isLastResort
+	}
+	if sized.IsLastResort {
+		sized.UrgentCount = min(sized.UrgentCount, need.waiterCount)
 	}
 	sized.Count, sized.RequiredCount, sized.MinClass = sized.UrgentCount, sized.UrgentCount, need.minClass
 	if missingCount > 0 {
@@ -255,75 +220,33 @@ func (r *requester) isLostOrSettled(sent *sentOrder) bool {
 	return sent.state == hasEnded && (sent.unsettledCount == 0 || isOvertaken || r.host.Now() >= sent.sentAt+RequestTimeout)
 }
 
-// sendDueOrders orders from a matchmaker and, while that fails, also from donors directly.
-// While requests wait, neither kind of order replaces the other, because a single donor may have little.
-func (r *requester) sendDueOrders(need shortage) time.Duration {
-	matchmaker, isHealthy := r.links.selectMatchmaker()
-	nextAt := env.DistantFuture
-	if (!isHealthy || r.isMatchmakingFailing) && !r.reliesOnMatchmaker() {
-		nextAt = r.orderDirectly(need, isHealthy)
+// selectMatchmaker changes the matchmaker after each failure. While none answers, the host is its own.
+func (r *requester) selectMatchmaker() hostid.Node {
+	healthy := r.topology.matchmakerLinks.listHealthy()
+	if len(healthy) == 0 || len(r.spans) > 0 {
+		return r.topology.self
 	}
-	if matchmaker != 0 {
-		nextAt = min(nextAt, r.orderFromMatchmaker(need, matchmaker, isHealthy))
+	selected := healthy[0]
+	if r.hasSilentDonors {
+		selected = healthy[r.failureCount%len(healthy)]
 	}
-	return nextAt
+	if r.isLastResort && isLegacyPeer(r.host, selected) {
+		return r.topology.self
+	}
+	return selected
 }
 
-// computeSendTime returns the earliest loop time at which sized may be sent.
-func (r *requester) computeSendTime(sized order) time.Duration {
+// sendDueOrder returns the loop time at which it must run again.
+func (r *requester) sendDueOrder(need shortage) time.Duration {
+	sized, localOrderCount := r.sizeOrder(need)
+	matchmaker, sendAt := r.selectMatchmaker(), r.retryAt
 	switch {
-	case sized.UrgentCount > 0:
-		return env.DistantPast
-	case sized.Count == 0 || r.needsEvent:
+	case sized.Count == 0 || localOrderCount >= maxLocalOrderCount || (sized.UrgentCount == 0 && r.needsEvent):
 		return env.DistantFuture
-	}
-	return r.retryAt
-}
-
-// orderDirectly divides the required count among as many offers as it takes.
-func (r *requester) orderDirectly(need shortage, hasHealthyMatchmaker bool) time.Duration {
-	rest, _ := r.sizeOrder(need, func(pending *sentOrder) bool {
-		isUnreliable := pending.isLastResort && !pending.isAnswered
-		return pending.matchmaker == 0 || (need.waiterCount == 0 && !isUnreliable)
-	})
-	if sendAt := r.computeSendTime(rest); r.host.Now() < sendAt {
-		return sendAt
-	}
-	if len(r.search.offers) > 0 && !r.allowOrder(rest) {
-		return env.DistantFuture
-	}
-	for range maxPartCount {
-		selected, found := r.search.takeOffer(rest)
-		if !found {
-			if !hasHealthyMatchmaker && r.host.Now() >= r.computeSearchTime() {
-				r.search.probeLikelyDonors()
-			}
-			break
-		}
-		var part order
-		part, rest = rest.splitAtCount(int(cmp.Or(selected.AvailableCount, selected.TotalCount)))
-		pending := r.addOrder(0, part)
-		if !r.host.IsOwnDomain(selected.Domain) || !r.host.IsEligible() {
-			pending.exportCount = part.Count
-		}
-		r.search.sendOrder(selected.Node, part, func(answer result) error { return r.handleResult(pending, answer) })
-		if rest.RequiredCount == 0 {
-			break
-		}
-	}
-	return env.DistantFuture
-}
-
-func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, isHealthy bool) time.Duration {
-	sized, localOrderCount := r.sizeOrder(need, func(pending *sentOrder) bool {
-		isSuperseded := pending.isLastResort && !pending.isAnswered && isHealthy
-		return (pending.matchmaker != 0 || need.urgentCount <= 0) && !isSuperseded
-	})
-	sendAt := r.computeSendTime(sized)
-	if localOrderCount >= maxLocalOrderCount {
-		sendAt = env.DistantFuture
-	} else if sized.UrgentCount > 0 {
+	case sized.UrgentCount > 0 && matchmaker == r.refusedBy:
 		sendAt = r.urgentRetryAt
+	case sized.UrgentCount > 0:
+		sendAt = env.DistantPast
 	}
 	if r.host.Now() < sendAt {
 		return sendAt
@@ -332,11 +255,16 @@ func (r *requester) orderFromMatchmaker(need shortage, matchmaker hostid.Node, i
 		return env.DistantFuture
 	}
 	pending := r.addOrder(matchmaker, sized)
-	pending.isLastResort = !isHealthy
-	if sized.Scope = scopeFleet; r.hasSilentDonors {
+	sized.Scope, sized.Spans = scopeFleet, r.spans
+	if r.hasSilentDonors {
 		sized.MaxPartSize = (sized.Count + spreadCount - 1) / spreadCount
 	}
-	r.calls.sendOrder(matchmaker, sized, func(answer result) error { return r.handleResult(pending, answer) })
+	handleResult := func(answer result) error { return r.handleResult(pending, answer) }
+	if matchmaker == r.topology.self {
+		r.local.handleLocalOrder(sized, handleResult)
+	} else {
+		r.calls.sendOrder(matchmaker, sized, handleResult)
+	}
 	return env.DistantFuture
 }
 
@@ -344,7 +272,7 @@ func (r *requester) allowOrder(sized order) bool {
 	isAllowed := r.limit.allowOrder(sized.Count)
 	if r.limit.hasRecentSync() && sized.UrgentCount >= minRepeatCount {
 		// The peers' silence says little if the order of a burst has waited for the local disk.
-		r.search.timeouts.delayedAt = r.host.Now()
+		r.timeouts.delayedAt = r.host.Now()
 	}
 	return isAllowed
 }
@@ -366,17 +294,16 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 		}
 		// A result that has arrived in time may wait for the processor as long as the timer has.
 		if timerDelay >= time.Millisecond && pending.extension == 0 {
-			pending.extension = overdue + min(timerDelay, probeInterval)
+			pending.extension = overdue + min(timerDelay, minOrderTimeout)
 			continue
 		}
 		r.host.Counters.Increment("refill.requests_timed_out")
-		r.timedOutAt = r.host.Now()
 		if pending.awaitsGrant() {
 			r.budget.recordTimeout(pending.isAnswered)
-			r.hasSilentDonors = pending.isAnswered
+			r.hasSilentDonors = r.hasSilentDonors || pending.isAnswered
 		}
-		if !pending.isAnswered {
-			r.links.setState(pending.matchmaker, linkSilent)
+		if !pending.isAnswered && pending.matchmaker != r.topology.self {
+			r.topology.matchmakerLinks.setState(pending.matchmaker, linkSilent)
 		}
 		if pending.awaitsGrant() && pending.exportCount > 0 {
 			pending.state = awaitsExports
@@ -393,17 +320,14 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	if !pending.isAnswered {
 		r.recordFirstResult(pending)
 	}
-	r.links.setState(pending.matchmaker, linkHealthy)
-	continuesDirectExport := pending.matchmaker == 0 && pending.exportCount > 0
-	wasPending, isExport := pending.state != hasEnded, answer.IsExport || continuesDirectExport
+	wasPending := pending.state != hasEnded
 	if !answer.Grant.IsEmpty() {
 		r.host.Counters.Increment("refill.grants_received")
 		pending.hasGrant, r.failureCount, r.urgentRetryAt = true, 0, 0
-		r.isMatchmakingFailing = r.isMatchmakingFailing && pending.matchmaker == 0
 		// If a later order has been filled first, this one has only met a paused host.
 		isOvertaken := !wasPending && pending.sentAt < r.filledOrderSentAt
 		if r.filledOrderSentAt = max(r.filledOrderSentAt, pending.sentAt); !pending.isQueued && !isOvertaken {
-			r.budget.recordGrant(r.host.Now()-pending.sentAt, isExport)
+			r.budget.recordGrant(r.host.Now()-pending.sentAt, answer.IsExport)
 		}
 	}
 	if answer.IsSuspended {
@@ -413,7 +337,7 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	pending.applyResult(answer)
 	if !wasPending && answer.ExportCount > 0 && pending.exportCount > 0 && r.host.Now() < pending.sentAt+exportTimeout {
 		// The order has had the timeout of a grant, although it needs that of an export.
-		pending.state, r.isMatchmakingFailing = awaitsExports, false
+		pending.state = awaitsExports
 	}
 	switch {
 	case wasPending && pending.countAwaited() == 0:
@@ -423,35 +347,24 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 			// The other sites may have space, so the next order to them must not wait.
 			r.localRetryAt = r.host.Now() + orderQueueTimeout
 		} else if !pending.hasGrant {
-			r.delayRetry(pending.isUrgent, answer.IsExhausted)
+			r.delayRetry(pending, answer.IsExhausted)
 		}
 	case pending.isQueued:
 		// The matchmaker has tried the queued order, and no longer holds it.
 		r.urgentRetryAt = 0
 	}
 	pending.isQueued = pending.isQueued || answer.IsExhausted
-	if answer.IsExhausted && !pending.isLocal {
-		r.exhaustedUntil = r.host.Now() + RequestTimeout
-	}
-	r.handleProgress()
+	r.reconcileSpace()
 	return nil
 }
 
 func (r *requester) recordFirstResult(pending *sentOrder) {
 	pending.isAnswered = true
-	roundTrip := r.host.Now() - pending.sentAt
-	if roundTrip < minOrderTimeout {
+	pending.roundTrip = r.host.Now() - pending.sentAt
+	if pending.roundTrip < minHedgeTimeout && pending.matchmaker != r.topology.self {
 		// The earlier timeouts were those of paused hosts, and not of an overload.
 		r.budget.recordTimelyAnswer()
 	}
-	if pending.matchmaker != 0 {
-		pending.roundTrip = roundTrip
-	}
-}
-
-// scaleRoundTrip returns the duration of count round trips to the matchmaker, up to exportTimeout.
-func (p *sentOrder) scaleRoundTrip(count int) time.Duration {
-	return min(time.Duration(count)*p.roundTrip, exportTimeout)
 }
 
 // countAwaited returns the count that the host relies on.
@@ -473,7 +386,6 @@ func (p *sentOrder) applyResult(answer result) {
 func (r *requester) endOrder(ended *sentOrder) {
 	ended.state = hasEnded
 	if !ended.hasGrant {
-		r.isMatchmakingFailing = r.isMatchmakingFailing || ended.matchmaker != 0
 		if r.failureCount++; r.failureCount >= maxFailureCount {
 			r.awaitEvent()
 		}
@@ -481,11 +393,12 @@ func (r *requester) endOrder(ended *sentOrder) {
 }
 
 // delayRetry follows a refusal. The delay doubles with each failure.
-func (r *requester) delayRetry(wasUrgent, isExhausted bool) {
+func (r *requester) delayRetry(refused *sentOrder, isExhausted bool) {
 	now := r.host.Now()
-	delay := r.host.AddJitter(time.Millisecond<<min(r.failureCount-1, maxFailureCount) - time.Millisecond)
+	r.refusedBy = refused.matchmaker
+	delay := r.host.AddJitter(refusalBackoff.ComputeDelay(r.failureCount-1) - refusalBackoff.Initial)
 	r.retryAt, r.urgentRetryAt = max(r.retryAt, now+4*delay), max(r.urgentRetryAt, now+min(delay, orderQueueTimeout/8))
-	if isExhausted && wasUrgent {
+	if isExhausted && refused.isUrgent {
 		r.urgentRetryAt = now + orderQueueTimeout*3/4
 	}
 	if isExhausted {

@@ -9,7 +9,7 @@ const minReportingPercent = 95
 // returnPolicy is the handover.Policy of a host.
 type returnPolicy struct {
 	*demand
-	links *matchmakerLinks
+	topology *topology
 }
 
 // CountExportable returns the host's share of what its site can give to others
@@ -27,7 +27,7 @@ func (p returnPolicy) IsScarce() bool {
 
 // IsReachable relies on the totals, which count only the hosts that have a link to a matchmaker.
 func (p returnPolicy) IsReachable(domain hostid.Domain) bool {
-	hostCount := p.links.election.hostCounts[domain]
+	hostCount := p.topology.countActive(domain)
 	reportCount := hostCount * min(linkCount, hostCount)
-	return p.links.hasHealthyLink() && 100*p.sites.findInventory(domain).HostCount >= minReportingPercent*reportCount
+	return len(p.topology.matchmakerLinks.listHealthy()) > 0 && 100*p.sites.findInventory(domain).HostCount >= minReportingPercent*reportCount
 }

@@ -1,212 +1,235 @@
 package refill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
-	"ringlet/internal/protocol/refill/transfer"
 )
 
 const (
-	// probeInterval separates two rounds of probes.
-	probeInterval = 100 * time.Millisecond
-	// maxDialedProbeCount limits a round of probes that need a dial each.
-	maxDialedProbeCount = 8
-	// maxProbedSiteSize is the number of hosts that such rounds reach before a request's deadline.
-	maxProbedSiteSize = 8 * maxDialedProbeCount
-	// pinnedDelay is how long a request waits before it accepts a pinned address, or one that
-	// its owner withholds. By then a query has asked every host for another.
-	pinnedDelay = 2*floodInterval + probeInterval
-	// maxPinnedDelay leaves the time for one grant inside the site.
-	maxPinnedDelay = RequestTimeout - floodInterval
-	// offerLifetime is how long an offer is used.
-	offerLifetime = 2 * time.Second
-	maxOfferCount = 128
-	// ownDomainWeight favors a grant over an export, which costs a quorum write.
-	ownDomainWeight = 64
+	// maxSmallHostCount is the number of hosts up to which one of them may send a message to each.
+	maxSmallHostCount = 64
+	// roundInterval separates two rounds of probes, and passInterval two probes of one host.
+	roundInterval = 25 * time.Millisecond
+	passInterval  = 500 * time.Millisecond
+	// maxDialedProbeCount limits the probes of one round that need a dial.
+	maxDialedProbeCount = 4
+	// floodDelay is how long a search runs before its first flood, and floodInterval the time between two floods.
+	floodDelay    = 200 * time.Millisecond
+	floodInterval = 400 * time.Millisecond
+	// auditInterval replaces floodInterval while every host reports. Such a flood finds only the space of a lost report.
+	auditInterval = 10 * time.Second
+	// sampledAnswerCount is the number of hosts that a first flood asks.
+	sampledAnswerCount = 64
 )
 
-// search finds the donors that no matchmaker of the host knows: those on a small
-// side of a cut, those whose matchmakers are paused, and those with pinned addresses
-// or with addresses of one subnet. It asks a few likely donors, then floods a query,
-// and dials members if it hears from nobody.
+// search finds the donors that report to no reachable matchmaker: those on a small side of a cut, those
+// whose matchmakers are paused, and those with addresses of one subnet. It runs only on a matchmaker
+// that has no source for an order. A donor that answers becomes a source, and so part of the matchmaker's sums.
 type search struct {
-	host     *transfer.Host
-	self     hostid.Node
-	calls    *callTable
-	timeouts *Timeouts
-	flood    *searchFlood
-	// handleOffer runs after an offer has been stored.
-	handleOffer func()
+	*matchmaker
+	topology *topology
+	task     *env.Task
 
-	filter addressFilter
-	// offers holds at most one offer per node, oldest first.
-	offers                          []storedOffer
-	donorsProbedAt, membersProbedAt time.Duration
-	// unprobed holds the members that the next rounds dial, in random order.
+	// startedAt is when the current run of rounds began.
+	startedAt, roundAt, passAt, checkedAt time.Duration
+	// unprobed holds the members that the next rounds dial.
 	unprobed []hostid.Node
+	// requestedAt is when this host last wanted a flood, floodedAt when it last sent
+	// one, and observedAt when any host of its domain did.
+	requestedAt, floodedAt, observedAt time.Duration
+	// isUnanswered means that no donor has answered the last flood.
+	isUnanswered bool
 }
 
-type storedOffer struct {
-	offer
-	expiresAt time.Duration
-}
-
-func newSearch(host *transfer.Host, self hostid.Node, calls *callTable, timeouts *Timeouts, local *donor, handleOffer func()) *search {
-	s := &search{host: host, self: self, calls: calls, timeouts: timeouts, handleOffer: handleOffer, donorsProbedAt: env.DistantPast, membersProbedAt: env.DistantPast}
-	s.flood = newSearchFlood(host, self, local, s.storeOffer)
+func newSearch(shared *topology, local *matchmaker) *search {
+	const never = env.DistantPast
+	s := &search{matchmaker: local, topology: shared, roundAt: never, passAt: never, checkedAt: never, requestedAt: never, floodedAt: never, observedAt: never}
+	s.task = env.NewTask(local.host, s.continueSearch)
 	return s
 }
 
-func (s *search) storeOffer(received offer) {
-	s.offers = slices.DeleteFunc(s.offers, func(stored storedOffer) bool { return stored.Node == received.Node })
-	if received.TotalCount > 0 && received.Node != s.self {
-		s.offers = append(s.offers[max(0, len(s.offers)+1-maxOfferCount):], storedOffer{received, s.host.Now() + offerLifetime})
-		s.handleOffer()
+func (s *search) continueSearch() {
+	queued, found := s.findQueuedOrder()
+	if lateness := s.task.MeasureLateness(); found && lateness > maxTimerDelay {
+		// The answers may wait for the processor as the timer has, and more probes would delay them.
+		s.task.Reschedule(min(4*lateness, orderQueueTimeout))
+	} else if found {
+		s.runRound(queued)
 	}
 }
 
-func (o offer) computeWeight(isUrgent bool) int {
-	if isUrgent {
-		return int(o.SpareCount)*ownDomainWeight + int(o.AvailableCount)
+// runRound follows an order without a source, and is repeated while one is queued.
+func (s *search) runRound(unfilled order) {
+	now := s.host.Now()
+	if s.task.IsScheduled() || unfilled.IsLocal {
+		return
 	}
-	return int(o.SpareCount)
-}
-
-// takeOffer removes an offer, drawn in proportion to what it could give. Pinned addresses come last.
-func (s *search) takeOffer(requested order) (selected offer, found bool) {
-	selected, found = s.drawOffer(requested.IsLocal, func(stored offer) int { return stored.computeWeight(requested.UrgentCount > 0) })
-	if !found && s.filter.AcceptsPinned && !requested.IsLocal {
-		selected, found = s.drawOffer(false, func(stored offer) int { return int(stored.TotalCount) })
+	if now-s.roundAt > passInterval {
+		s.startedAt = now
 	}
-	s.storeOffer(offer{Node: selected.Node})
-	return selected, found
-}
-
-func (s *search) drawOffer(isLocal bool, computeWeight func(offer) int) (selected offer, found bool) {
-	totalWeight, now := 0, s.host.Now()
-	for _, stored := range s.offers {
-		weight := computeWeight(stored.offer)
-		if s.host.IsOwnDomain(stored.Domain) {
-			weight *= ownDomainWeight
-		} else if isLocal {
-			continue
+	s.roundAt = now
+	self, _ := s.host.Owner.DescribeSelf()
+	probe := order{Recipient: self, Spans: unfilled.Spans, HasWaiters: unfilled.HasWaiters, IsLastResort: unfilled.IsLastResort}
+	isComplete, delay := s.countMissingHosts() <= 0, floodDelay
+	if !isComplete && (unfilled.UrgentCount > 0 || s.topology.role == roleNone) {
+		s.probeHosts(probe, unfilled.UrgentCount > 0)
+		if len(s.unprobed) > 0 {
+			delay = roundInterval
 		}
-		if weight > 0 && now < stored.expiresAt {
-			if totalWeight += weight; s.host.Random.IntN(totalWeight) < weight {
-				selected, found = stored.offer, true
+	}
+	needsFlood := !isComplete || (unfilled.IsLastResort && now-s.observedAt >= auditInterval)
+	isDue := now-s.startedAt >= floodDelay && now-s.requestedAt >= floodDelay
+	if unfilled.HasWaiters && needsFlood && isDue && s.mayFlood(probe) {
+		s.requestedAt = now
+		s.requestFlood(probe)
+	}
+	if unfilled.UrgentCount > 0 {
+		s.task.Reschedule(delay)
+	}
+}
+
+// checkSources follows a timeout of a waiting request's order. In a small site, one cut can silence
+// nearly all sources, and the request has no time for a timeout of each. So all count as silent until
+// they answer a probe, and the first that does gets the queued order.
+func (s *search) checkSources() {
+	now := s.host.Now()
+	if !s.topology.isInSmallSite() || now-s.checkedAt < passInterval {
+		return
+	}
+	s.checkedAt = now
+	self, _ := s.host.Owner.DescribeSelf()
+	for _, known := range slices.Concat(s.sources.hosts.sources, s.sources.groups.sources, s.sources.sites.sources) {
+		if known.canGive() && known.orderedAt == env.DistantFuture {
+			s.forwardOrder(known, order{Recipient: self}, func(result) error { return nil })
+			known.orderedAt = env.DistantPast
+		}
+	}
+}
+
+func (s *search) countMissingHosts() int {
+	return s.topology.countAllActive() - s.sources.countCovered()
+}
+
+// probeHosts first asks the hosts that need no dial. In a small site, later rounds dial the other members.
+func (s *search) probeHosts(probe order, mayDial bool) {
+	now := s.host.Now()
+	switch {
+	case len(probe.Spans) > 0:
+		for _, node := range sampleOwners(s.host, block.NewSet(probe.Spans...)) {
+			s.sendProbe(node, probe)
+		}
+	case len(s.unprobed) > 0 && mayDial:
+		count := min(len(s.unprobed), maxDialedProbeCount)
+		for _, node := range s.unprobed[:count] {
+			s.host.Network.ExpireRoute(node)
+			s.sendProbe(node, probe)
+		}
+		s.unprobed = s.unprobed[count:]
+	case now-s.passAt >= passInterval:
+		s.passAt, s.unprobed = now, nil
+		for _, node := range s.listCandidates() {
+			if canMatchWith(s.host, s.topology.self, node) {
+				s.sendProbe(node, probe)
+			} else {
+				s.unprobed = append(s.unprobed, node)
 			}
 		}
-	}
-	return selected, found
-}
-
-// sendOrder asks node directly. Its first reply settles all of requested.
-func (s *search) sendOrder(node hostid.Node, requested order, handle func(result) error) {
-	s.host.Counters.Increment("refill.direct_requests_sent")
-	s.sendRequest(node, spaceRequest{Count: uint32(requested.Count), UrgentCount: uint32(requested.UrgentCount)}, func(answer result) error {
-		answer.SettledCount = requested.Count
-		return handle(answer)
-	})
-}
-
-// sendProbe asks node for its offer. With node 0 it asks one in samplingPeriod hosts.
-func (s *search) sendProbe(node hostid.Node, samplingPeriod uint32) {
-	s.host.Counters.Increment("refill.probes_sent")
-	s.sendRequest(node, spaceRequest{SamplingPeriod: samplingPeriod}, func(result) error { return nil })
-}
-
-// sendRequest completes request, and floods it if node is 0.
-func (s *search) sendRequest(node hostid.Node, request spaceRequest, handle func(result) error) {
-	request.Recipient, _ = s.host.Owner.DescribeSelf()
-	request.Filter = s.filter
-	request.ID = s.calls.registerCall(node, func(answer result) error {
-		s.storeOffer(answer.remaining)
-		return handle(answer)
-	})
-	if node == 0 {
-		s.host.Network.Broadcast(messaging.Fleet, messaging.KindSpaceRequest, request)
-	} else {
-		s.host.Network.Send(node, messaging.KindSpaceRequest, request)
-	}
-}
-
-// probeLikelyDonors asks the overlay neighbors, which needs no dial, or a few owners of the subnet.
-func (s *search) probeLikelyDonors() {
-	now := s.host.Now()
-	if now-s.donorsProbedAt < probeInterval {
-		return
-	}
-	s.donorsProbedAt = now
-	if len(s.filter.Spans) > 0 {
-		for _, node := range sampleOwners(s.host, block.NewSet(s.filter.Spans...)) {
-			s.sendProbe(node, 0)
-		}
-		return
-	}
-	for _, peer := range s.host.Network.Neighbors() {
-		s.sendProbe(peer.Node, 0)
-	}
-}
-
-// searchFleet runs while waiterCount requests wait, one for longestWait. It returns the loop
-// time at which it must run again.
-func (s *search) searchFleet(waiterCount int, longestWait time.Duration, hasRecentTimeout bool) time.Duration {
-	now := s.host.Now()
-	// Just after a cut, the overlay has not yet found the hosts on this side of it.
-	silence := min(longestWait, now-s.timeouts.contactAt-orderQueueTimeout)
-	// A timeout suggests such a cut even if some peers answer, and a small site can be probed in time.
-	mayHaveHiddenDonor := hasRecentTimeout && longestWait >= floodInterval && s.countSiteMembers() <= maxProbedSiteSize
-	if s.timeouts.contactAt < now-longestWait || mayHaveHiddenDonor {
-		silence = longestWait
-	}
-	if silence >= probeInterval && now-s.membersProbedAt >= probeInterval {
-		s.membersProbedAt = now
-		s.probeMembers(min(1<<min(silence/probeInterval-1, 8), maxDialedProbeCount))
-	}
-	nextAt := s.membersProbedAt + probeInterval
-	if nextAt <= now {
-		nextAt = now + probeInterval
-	}
-	return min(nextAt, s.flood.sendIfDue(waiterCount, longestWait, s.broadcastQuery))
-}
-
-// probeBeforeExhaustion runs while matchmaking fails and a request is about to wait. In a small site all
-// matchmakers and neighbors can be paused while other members have space. It sends at most one
-// round for the order that has timed out at timedOutAt.
-func (s *search) probeBeforeExhaustion(timedOutAt time.Duration) {
-	if timedOutAt-s.membersProbedAt >= probeInterval && s.countSiteMembers() <= maxProbedSiteSize {
-		s.membersProbedAt = s.host.Now()
-		s.probeMembers(maxDialedProbeCount)
-	}
-}
-
-func (s *search) broadcastQuery(samplingPeriod uint32) {
-	if len(s.filter.Spans) > 0 {
-		// Other hosts could not share its offers, so it must not suppress their queries.
-		s.sendProbe(0, samplingPeriod)
-	} else {
-		s.host.Network.Broadcast(messaging.Fleet, messaging.KindSearch, query{Domain: s.host.Member.Self().Domain, SamplingPeriod: samplingPeriod})
-	}
-}
-
-func (s *search) countSiteMembers() int {
-	return len(s.host.State.Epoch(s.host.Member.Self().Domain).Members)
-}
-
-func (s *search) probeMembers(count int) {
-	if len(s.unprobed) == 0 {
-		s.unprobed = slices.DeleteFunc(s.host.ListActiveNodes(s.host.Member.Self().Domain), func(node hostid.Node) bool { return node == s.self })
 		s.host.Random.Shuffle(len(s.unprobed), func(i, j int) { s.unprobed[i], s.unprobed[j] = s.unprobed[j], s.unprobed[i] })
 	}
-	count = min(count, len(s.unprobed))
-	for _, node := range s.unprobed[:count] {
-		s.host.Network.ExpireRoute(node)
-		s.sendProbe(node, 0)
+}
+
+// listCandidates returns the host's matchmakers and neighbors, and the members of a small site. It omits those that this host covers.
+func (s *search) listCandidates() []hostid.Node {
+	nodes := s.topology.matchmakerLinks.listLinked()
+	for _, peer := range s.host.Network.Neighbors() {
+		nodes = append(nodes, peer.Node)
 	}
-	s.unprobed = s.unprobed[count:]
+	if s.topology.isInSmallSite() {
+		nodes = append(nodes, s.host.ListActiveNodes(s.topology.domain)...)
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool {
+		known := s.sources.hosts.findSource(node)
+		return node == s.topology.self || (known != nil && known.CoveredCount > 0 && !s.sources.hosts.isSilent(known, s.host.Now()))
+	})
+}
+
+// mayFlood is false while a higher matchmaker has a link, even a silent one, unless the whole fleet is small.
+// So in a large fleet, no timeout causes a flood.
+func (s *search) mayFlood(probe order) bool {
+	switch {
+	case len(probe.Spans) > 0 || s.topology.role == roleRoot || s.host.CountMembers() <= maxSmallHostCount:
+		return true
+	case s.topology.role == roleNone:
+		return s.topology.matchmakerLinks.isCutOff() || (probe.IsLastResort && !s.topology.hasHierarchy)
+	}
+	return s.topology.parentLinks.isCutOff()
+}
+
+// requestFlood leaves the flood to the lowest root in reach, so that a site sends only one.
+func (s *search) requestFlood(probe order) {
+	var lowest *source
+	for _, known := range s.sources.groups.sources {
+		// A root that covers no host is resuming, or runs a daemon that does not search for others.
+		isUsable := known.CoveredCount > 0 && !s.sources.groups.isSilent(known, s.host.Now())
+		if isUsable && known.node < s.topology.self && (lowest == nil || known.node < lowest.node) {
+			lowest = known
+		}
+	}
+	if lowest == nil {
+		s.floodProbe(probe)
+	} else {
+		s.forwardOrder(lowest, probe, func(result) error { return nil })
+	}
+}
+
+// floodProbe asks a sample of the missing hosts, or all hosts if the last flood had no answer.
+func (s *search) floodProbe(requested order) {
+	now := s.host.Now()
+	if now-s.floodedAt < floodInterval || s.host.Network.DrawFloodDelay() > 0 {
+		return
+	}
+	self, _ := s.host.Owner.DescribeSelf()
+	probe := order{Recipient: self, Spans: requested.Spans, IsLastResort: requested.IsLastResort, SamplingPeriod: 1}
+	if !s.isUnanswered || now-s.floodedAt > RequestTimeout {
+		probe.SamplingPeriod = uint32(max(1, s.countMissingHosts()/sampledAnswerCount))
+	}
+	s.floodedAt, s.observedAt, s.isUnanswered = now, now, true
+	s.host.Counters.Increment("refill.queries_flooded")
+	s.sendProbe(0, probe)
+}
+
+// recordProbe follows each probe that the host receives.
+func (s *search) recordProbe(probe order) {
+	if probe.SamplingPeriod > 0 && len(probe.Spans) == 0 && s.host.IsOwnDomain(probe.Recipient.ID.Domain) {
+		s.observedAt = s.host.Now()
+	}
+}
+
+// sendProbe floods probe if node is 0.
+func (s *search) sendProbe(node hostid.Node, probe order) {
+	if probe.Recipient.ID.IsZero() {
+		// The host has lost its identity, and its hosts will turn to other matchmakers.
+		return
+	}
+	s.host.Counters.Increment("refill.probes_sent")
+	s.calls.sendOrder(node, probe, func(answer result) error {
+		offer, err := answer.decodeInventory()
+		if err != nil {
+			return err
+		}
+		s.isUnanswered = s.isUnanswered && !offer.canGive()
+		table := &s.sources.foreign
+		if s.host.IsOwnDomain(offer.Domain) {
+			table = &s.sources.hosts
+		}
+		table.storeOffer(cmp.Or(node, answer.Donor), offer)
+		s.handleChange(offer)
+		return nil
+	})
 }

@@ -4,38 +4,69 @@ import (
 	"cmp"
 	"slices"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// sourceTables holds all that a matchmaker knows: its hosts, the groups of its
-// site's other matchmakers, and the other sites.
+// sourceTables holds all that a matchmaker knows.
 type sourceTables struct {
-	hosts, groups, sites sourceTable
+	// hosts and leaves are below the matchmaker in its own domain, and foreign holds the spokes below it.
+	// A donor that has answered a probe is in hosts or foreign.
+	hosts, leaves, foreign sourceTable
+	// groups holds the other roots of the domain, and sites those of other domains.
+	groups, sites sourceTable
+	// parents report no offers. They get each order that the other sources cannot fill.
+	parents sourceTable
 }
 
 func newSourceTables(host *transfer.Host) *sourceTables {
+	const remoteLatency = exportTimeout / 4
 	return &sourceTables{
-		hosts:  sourceTable{host: host, scope: scopeHost},
-		groups: sourceTable{host: host, scope: scopeGroup},
-		sites:  sourceTable{host: host, scope: scopeSite, latency: exportTimeout / 4},
+		hosts:   sourceTable{host: host, scope: scopeHost},
+		leaves:  sourceTable{host: host, scope: scopeGroup},
+		foreign: sourceTable{host: host, scope: scopeGroup, latency: remoteLatency},
+		groups:  sourceTable{host: host, scope: scopeGroup},
+		sites:   sourceTable{host: host, scope: scopeSite, latency: remoteLatency},
+		parents: sourceTable{host: host, scope: scopeFleet, latency: remoteLatency},
 	}
 }
 
-func (t *sourceTables) getTable(described scope) *sourceTable {
-	return [...]*sourceTable{&t.hosts, &t.groups, &t.sites}[described]
+// sumGroup returns the sum of the sources below the matchmaker.
+func (t *sourceTables) sumGroup() inventory {
+	total, leaves, foreign := t.hosts.sumInventories(), t.leaves.sumInventories(), t.foreign.sumInventories()
+	// A leaf reports to linkCount roots, whose sums together must count each host as often as without leaves.
+	leaves.HostCount, leaves.HeldCount, leaves.FreeCount = leaves.HostCount/linkCount, leaves.HeldCount/linkCount, leaves.FreeCount/linkCount
+	total.addInventory(&leaves)
+	foreign.ForeignCount += foreign.AvailableCount
+	total.addInventory(&inventory{fallbackCounts: foreign.fallbackCounts})
+	return total
 }
 
 func (t *sourceTables) sumSite() inventory {
-	total, others := t.hosts.sumInventories(), t.groups.sumInventories()
+	total, others := t.sumGroup(), t.groups.sumInventories()
 	total.addInventory(&others)
 	return total
 }
 
-// buildSiteTotals takes each other site's inventory from its counterpart that knows the most hosts.
-func (t *sourceTables) buildSiteTotals() siteTotals {
-	sites := siteTotals{t.sumSite().stripOffer()}
+// countCovered returns the number of active hosts whose addresses the matchmaker can order.
+func (t *sourceTables) countCovered() int {
+	total, counts := t.sumSite().CoveredCount, map[hostid.Domain]int{}
 	for _, known := range t.sites.sources {
-		sites = append(sites, known.stripOffer())
+		if previousCount := counts[known.Domain]; known.CoveredCount > previousCount && !t.sites.isSilent(known, t.sites.host.Now()) {
+			total, counts[known.Domain] = total+known.CoveredCount-previousCount, known.CoveredCount
+		}
+	}
+	return total
+}
+
+// buildSiteTotals takes each site's inventory from the sum, counterpart or entry of inherited that knows the most hosts.
+func (t *sourceTables) buildSiteTotals(inherited siteTotals) siteTotals {
+	sites := append(siteTotals{t.sumSite()}, inherited...)
+	for _, known := range t.sites.sources {
+		sites = append(sites, known.inventory)
+	}
+	for index := range sites {
+		sites[index] = sites[index].stripOffer()
 	}
 	slices.SortStableFunc(sites, func(first, second inventory) int {
 		return cmp.Or(cmp.Compare(first.Domain, second.Domain), cmp.Compare(second.HostCount, first.HostCount))
@@ -46,7 +77,7 @@ func (t *sourceTables) buildSiteTotals() siteTotals {
 // selectSource returns the preferred source for requested, or nil, and the count and
 // size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
 func (t *sourceTables) selectSource(requested order, excluded []*source) (selected *source, count, class int) {
-	own, others := t.hosts.sumInventories(), inventory{}
+	own, others := t.sumGroup(), inventory{}
 	if requested.Scope > scopeGroup {
 		others = t.groups.sumInventories()
 	}
@@ -64,14 +95,52 @@ func (t *sourceTables) selectSource(requested order, excluded []*source) (select
 			return selected, max(min(current.countIn(selected.inventory), limit), urgentCount), current.class
 		}
 	}
-	if requested.UrgentCount > 0 {
+	parent := t.selectParent(requested)
+	// The parent of a leaf knows the spare addresses of the whole site, and also the leaf's reserves.
+	if requested.UrgentCount > 0 && (parent == nil || parent.isForeign()) {
 		countAvailable := func(current inventory) int { return current.AvailableCount }
 		if selected = t.selectInSite(requested, excluded, others.AvailableCount > 0, countAvailable); selected != nil {
 			return selected, selected.AvailableCount, requested.MinClass
 		}
 	}
-	selected, count = t.selectSite(requested)
+	if parent != nil {
+		return parent, requested.Count, requested.MinClass
+	}
+	selected, count = t.selectSite(requested, excluded)
 	return selected, count, requested.MinClass
+}
+
+// selectParent returns a silent parent only if all are silent. Demand that is not urgent leaves the site only for a richer one.
+func (t *sourceTables) selectParent(requested order) *source {
+	if requested.Scope != scopeFleet || len(t.parents.sources) == 0 {
+		return nil
+	}
+	selected := t.parents.selectBest(nil, func(inventory) int { return 1 })
+	if selected == nil {
+		selected = t.parents.sources[t.parents.host.Random.IntN(len(t.parents.sources))]
+	}
+	isRicher := selected.computeMeanFree() > t.sumSite().computeMeanFree()
+	if selected.isForeign() && (requested.IsLocal || (requested.UrgentCount == 0 && !isRicher)) {
+		return nil
+	}
+	return selected
+}
+
+// drawInScope draws from the nearest table that requested may use, and that has a source with a positive count.
+func (t *sourceTables) drawInScope(requested order, excluded []*source, countUsable func(inventory) int) (*source, int) {
+	tables := []*sourceTable{&t.hosts, &t.leaves}
+	if requested.Scope > scopeGroup {
+		tables = append(tables, &t.groups)
+	}
+	if tables = append(tables, &t.foreign); requested.Scope == scopeFleet {
+		tables = append(tables, &t.sites)
+	}
+	for _, table := range tables {
+		if selected := table.drawSource(excluded, countUsable); selected != nil {
+			return selected, min(countUsable(selected.inventory), requested.UrgentCount)
+		}
+	}
+	return nil, 0
 }
 
 // selectInSite prefers the own hosts to the other groups.
@@ -82,6 +151,9 @@ func (t *sourceTables) selectInSite(requested order, excluded []*source, include
 		}
 		return 0
 	})
+	if selected == nil {
+		selected = t.leaves.drawSource(excluded, countUsable)
+	}
 	if selected == nil && includesGroups {
 		return t.groups.drawSource(excluded, countUsable)
 	}
@@ -105,7 +177,7 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 
 // selectSite draws another site. Demand that is not urgent takes only spare
 // addresses, from a site that has more free ones per host than the own.
-func (t *sourceTables) selectSite(requested order) (*source, int) {
+func (t *sourceTables) selectSite(requested order, excluded []*source) (*source, int) {
 	class, ownMeanFree := 0, t.sumSite().computeMeanFree()
 	if requested.RequiredCount == 0 {
 		class = requested.MinClass
@@ -119,10 +191,21 @@ func (t *sourceTables) selectSite(requested order) (*source, int) {
 		}
 		return 0
 	}
-	if requested.Scope == scopeFleet && !requested.IsLocal && requested.Count >= 1<<class {
-		if selected := t.sites.drawSource(nil, countUsable); selected != nil {
-			return selected, countUsable(selected.inventory)
-		}
+	if requested.IsLocal || requested.Count < 1<<class {
+		return nil, 0
 	}
-	return nil, 0
+	var selected *source
+	if requested.Scope == scopeFleet {
+		selected = t.sites.drawSource(nil, countUsable)
+	}
+	if selected == nil {
+		selected = t.foreign.drawSource(excluded, countUsable)
+	}
+	if selected != nil {
+		return selected, countUsable(selected.inventory)
+	}
+	if requested.UrgentCount == 0 {
+		return nil, 0
+	}
+	return t.drawInScope(requested, excluded, func(current inventory) int { return current.ForeignCount })
 }

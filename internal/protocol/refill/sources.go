@@ -9,16 +9,23 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
+// offerLifetime is how long the answer to a probe is used.
+const offerLifetime = 5 * time.Second
+
 // source is a matchmaker's soft state about one donor or one other matchmaker.
 type source struct {
 	inventory
-	node  hostid.Node
+	node hostid.Node
+	// scope is that of the orders to the source.
 	scope scope
+	table *sourceTable
+	// expiresAt is env.DistantFuture for a source that reports, and else the end of its answer to a probe.
+	expiresAt time.Duration
 	// orderedAt is the time of the oldest order that no message has followed, or env.DistantFuture.
 	orderedAt time.Duration
 }
 
-// sourceTable holds the sources of one scope.
+// sourceTable holds the sources of one kind.
 type sourceTable struct {
 	host    *transfer.Host
 	scope   scope
@@ -34,22 +41,63 @@ func (t *sourceTable) findSource(node hostid.Node) *source {
 	return nil
 }
 
-// storeInventory replaces node's inventory, which ends its debits and its silence.
-func (t *sourceTable) storeInventory(node hostid.Node, current inventory) {
-	if known := t.findSource(node); known != nil {
-		known.inventory, known.orderedAt = current, env.DistantFuture
-	} else {
-		t.sources = append(t.sources, &source{current, node, t.scope, env.DistantFuture})
+// storeInventory replaces node's inventory with a reported one, which ends its debits and its silence.
+func (t *sourceTable) storeInventory(node hostid.Node, current inventory) *source {
+	known := t.findSource(node)
+	if known == nil {
+		known = &source{}
+		t.sources = append(t.sources, known)
 	}
+	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture}
+	return known
+}
+
+// storeOffer stores the answer of the donor node to a probe.
+func (t *sourceTable) storeOffer(node hostid.Node, offer inventory) {
+	now := t.host.Now()
+	t.sources = slices.DeleteFunc(t.sources, func(known *source) bool { return known.expiresAt <= now })
+	known := t.findSource(node)
+	if known == nil && offer.canGive() {
+		known = t.storeInventory(node, inventory{})
+		known.scope, known.expiresAt = scopeHost, now
+	}
+	if known != nil && known.scope == scopeHost {
+		known.storeAnswer(offer)
+	}
+}
+
+// storeAnswer takes the inventory from a result. Only reports say where a host counts.
+func (s *source) storeAnswer(current inventory) {
+	current.CoveredCount = s.CoveredCount
+	if !s.isReporting() {
+		current.HostCount, current.HeldCount, current.FreeCount = 0, 0, 0
+		s.expiresAt = s.table.host.Now() + offerLifetime
+	}
+	s.inventory, s.orderedAt = current, env.DistantFuture
+}
+
+func (s *source) isReporting() bool { return s.expiresAt == env.DistantFuture }
+
+// isForeign reports whether the addresses of s come by export.
+func (s *source) isForeign() bool { return !s.table.host.IsOwnDomain(s.Domain) }
+
+// listReporting returns the nodes of the sources that report.
+func (t *sourceTable) listReporting() (nodes []hostid.Node) {
+	for _, known := range t.sources {
+		if known.isReporting() {
+			nodes = append(nodes, known.node)
+		}
+	}
+	return nodes
 }
 
 func (t *sourceTable) removeSource(node hostid.Node) {
 	t.sources = slices.DeleteFunc(t.sources, func(known *source) bool { return known.node == node })
 }
 
-// isSilent reports whether known has left an order unanswered for too long. It then has nothing to give.
+// isSilent reports whether known has left an order unanswered for too long, or has expired. It then has nothing to give.
 func (t *sourceTable) isSilent(known *source, now time.Duration) bool {
-	return now-known.orderedAt >= max(minOrderTimeout*4/5, 3*t.latency)
+	return now >= known.expiresAt || now-known.orderedAt >= max(minHedgeTimeout*4/5, 3*t.latency)
 }
 
 func (t *sourceTable) sumInventories() inventory {

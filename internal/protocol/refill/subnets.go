@@ -17,52 +17,51 @@ const (
 	ownerSampleCount = 4
 )
 
-// subnetDemand holds the requests that accept only the addresses of one subnet. Matchmakers
-// count all addresses together, so its requester relies on a search alone.
+// subnetDemand holds the requests that accept only the addresses of one subnet. The elected matchmakers
+// count all addresses together, so it has a matchmaker of its own, which relies on a search alone.
 type subnetDemand struct {
 	waiters   *waiterQueue
 	requester *requester
 }
 
 // selectQueue returns the queue for the requests that are limited to allowed, which may be nil.
-func (r *Refill) selectQueue(allowed *block.Set) *waiterQueue {
+func (m *market) selectQueue(allowed *block.Set) *waiterQueue {
 	if allowed == nil {
-		return r.waiters
+		return m.waiters
 	}
-	for _, subnet := range r.subnets {
+	for _, subnet := range m.subnets {
 		if subnet.waiters.allowed.Equals(&allowed.Bitmap) {
 			return subnet.waiters
 		}
 	}
-	finder := newSearch(r.host, r.search.self, r.calls, r.Timeouts, r.donor, r.scheduleUpdate)
-	finder.filter.Spans = slices.Collect(allowed.Spans())
+	local := newMatchmaker(m.topology, m.calls, m.donor, func(inventory) {})
 	added := subnetDemand{
-		waiters:   newWaiterQueue(r.host, r.Timeouts, allowed),
-		requester: newRequester(r.host, r.sender, r.calls, &retryBudget{}, r.requester.limit, &matchmakerLinks{}, finder, r.reconcileSpace),
+		waiters:   newWaiterQueue(m.host, m.timeouts, allowed),
+		requester: newRequester(m, local, &retryBudget{}, slices.Collect(allowed.Spans())),
 	}
-	r.subnets = append(r.subnets, added)
+	m.subnets = append(m.subnets, added)
 	return added.waiters
 }
 
-func (r *Refill) serveSubnets() {
-	for _, subnet := range r.subnets {
+func (m *market) serveSubnets() {
+	for _, subnet := range m.subnets {
 		subnet.waiters.serveOldest()
 	}
 }
 
 // updateSubnets returns the loop time at which it must run again.
-func (r *Refill) updateSubnets(timerDelay time.Duration) time.Duration {
+func (m *market) updateSubnets(timerDelay time.Duration) time.Duration {
 	nextAt := env.DistantFuture
-	for _, subnet := range r.subnets {
+	for _, subnet := range m.subnets {
 		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
-		if count := subnet.waiters.countWaiters(); count > 0 && r.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
+		if count := subnet.waiters.countWaiters(); count > 0 && m.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
 			nextAt = min(nextAt, subnet.requester.requestSpace(shortage{
 				waiterCount: count, missingCount: count, urgentCount: count, extraCount: max(0, subnetBatchSize-count),
 				longestWait: subnet.waiters.measureLongestWait(),
 			}, timerDelay))
 		}
 	}
-	r.subnets = slices.DeleteFunc(r.subnets, func(subnet subnetDemand) bool { return subnet.waiters.countWaiters() == 0 })
+	m.subnets = slices.DeleteFunc(m.subnets, func(subnet subnetDemand) bool { return subnet.waiters.countWaiters() == 0 })
 	return nextAt
 }
 

@@ -2,143 +2,177 @@ package refill
 
 import (
 	"slices"
-	"time"
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-const (
-	groupInterval = 50 * time.Millisecond
-	// siteInterval is longer, because each site total crosses the links between sites many times.
-	siteInterval       = 150 * time.Millisecond
-	siteTotalsInterval = 200 * time.Millisecond
-)
-
-// totalsExchange keeps a matchmaker's tables current, and sends their sums on: the
-// group's to the site's other matchmakers, the site's to other sites, and the
-// totals of all sites to the hosts.
+// totalsExchange keeps a matchmaker's tables current, and sends their sums on: the group's to its
+// parents and the site's other roots, the site's to other sites, and the totals of all sites down.
 type totalsExchange struct {
 	host               *transfer.Host
-	self               hostid.Node
+	topology           *topology
 	sources            *sourceTables
-	election           election
+	parents            *reporter
 	group, site, fleet *publisher
+	// informed holds the peers and counterparts of the election that have got a first sum, by scope.
+	informed [scopeFleet][]hostid.Node
 }
 
-func newTotalsExchange(host *transfer.Host, self hostid.Node, sources *sourceTables, canExport func() bool) *totalsExchange {
-	e := &totalsExchange{host: host, self: self, sources: sources}
-	e.group = newPublisher(host, groupInterval, func() []inventory {
-		return []inventory{sources.hosts.sumInventories()}
-	}, func(current []inventory) { e.sendTotals(scopeGroup, current[0], e.listRecipients(scopeGroup)...) })
-	e.site = newPublisher(host, siteInterval, func() []inventory {
-		if !canExport() {
-			return []inventory{sources.sumSite().stripOffer()}
+func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
+	host, sources := local.host, local.sources
+	e := &totalsExchange{host: host, topology: shared, sources: sources}
+	limitToExports := func(current inventory) inventory {
+		if !local.sender.CanExport() {
+			return current.stripOffer()
 		}
-		return []inventory{sources.sumSite()}
-	}, func(current []inventory) { e.sendTotals(scopeSite, current[0], e.listRecipients(scopeSite)...) })
-	e.fleet = newPublisher(host, siteTotalsInterval, func() []inventory { return sources.buildSiteTotals() }, func(current []inventory) {
-		encoded := siteTotals(current).encodeCounts()
-		for _, known := range sources.hosts.sources {
-			host.Network.Send(known.node, messaging.KindSpaceTotals, encoded)
+		return current
+	}
+	e.parents = newReporter(host, shared.parentLinks, scopeChild, siteTiming, func() inventory {
+		if shared.role == roleSpoke {
+			return limitToExports(sources.sumGroup())
 		}
+		return sources.sumGroup()
+	})
+	e.group = newPublisher(host, groupTiming, func() []inventory { return []inventory{sources.sumGroup()} },
+		func(current []inventory) int {
+			return e.sendSum(scopeGroup, current[0], e.listRecipients(scopeGroup)...)
+		})
+	e.site = newPublisher(host, siteTiming, func() []inventory { return []inventory{limitToExports(sources.sumSite())} },
+		func(current []inventory) int { return e.sendSum(scopeSite, current[0], e.listRecipients(scopeSite)...) })
+	e.fleet = newPublisher(host, siteTiming, func() []inventory { return e.buildSiteTotals() }, func(current []inventory) int {
+		return e.sendTotals(current, slices.Concat(sources.hosts.listReporting(), sources.leaves.listReporting(), sources.foreign.listReporting())...)
 	})
 	return e
 }
 
-// attachInventory returns reply with the publisher's current inventory in each result.
-func (p *publisher) attachInventory(reply func(result)) func(result) {
-	return func(answer result) {
-		current := p.buildForOne()[0]
-		answer.Counts, answer.Classes = current.encodeCounts(), current.sizeClasses
-		reply(answer)
-	}
+func (e *totalsExchange) buildSiteTotals() siteTotals {
+	return e.sources.buildSiteTotals(e.parents.findCurrentTotals())
 }
 
-// listRecipients returns the matchmakers of the election, and those that have
-// reported, which may have held another.
-func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
-	var nodes []hostid.Node
-	if described == scopeSite {
-		nodes = slices.Clone(e.election.counterparts)
-	} else if e.election.isElected {
-		nodes = slices.Clone(e.election.matchmakers)
+// selectGroupPublisher returns the publisher whose recipients send the orders with scopeGroup.
+func (e *totalsExchange) selectGroupPublisher() *publisher {
+	if e.topology.role == roleLeaf {
+		return e.parents.publisher
 	}
-	for _, known := range e.sources.getTable(described).sources {
-		nodes = append(nodes, known.node)
+	return e.group
+}
+
+// listRecipients returns the roots of the election, and those that have reported, which may have held another.
+func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
+	nodes := slices.Concat(e.topology.peers, e.sources.groups.listReporting())
+	if described == scopeSite {
+		nodes = slices.Concat(e.topology.counterparts, e.sources.sites.listReporting())
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
 }
 
-func (e *totalsExchange) sendTotals(described scope, current inventory, nodes ...hostid.Node) {
+func (e *totalsExchange) sendSum(described scope, current inventory, nodes ...hostid.Node) int {
 	for _, node := range nodes {
-		if node != e.self && canMatchWith(e.host, e.self, node) {
-			e.host.Network.Send(node, messaging.KindInventoryReport, newReport(described, current))
+		if node != e.topology.self && e.isLinked(node) {
+			sendReport(e.host, node, described, current)
 		}
 	}
+	return len(nodes)
 }
 
-// sendInitialSum sends node, which has just become reachable or known, the sum that it needs.
-func (e *totalsExchange) sendInitialSum(described scope, node hostid.Node) {
+func (e *totalsExchange) sendTotals(sites siteTotals, nodes ...hostid.Node) int {
+	encoded := sites.encodeCounts()
+	for _, node := range nodes {
+		e.host.Counters.Increment("matchmaking.totals_sent")
+		e.host.Network.Send(node, messaging.KindSpaceTotals, encoded)
+	}
+	return len(nodes)
+}
+
+// sendFirstSum sends node, which has just become reachable or known, the sum that it needs.
+func (e *totalsExchange) sendFirstSum(described scope, node hostid.Node) {
 	switch described {
 	case scopeGroup:
-		e.sendTotals(scopeGroup, e.group.buildForOne()[0], node)
+		e.sendSum(scopeGroup, e.group.buildForOne()[0], node)
 	case scopeSite:
-		e.sendTotals(scopeSite, e.site.buildForOne()[0], node)
+		e.sendSum(scopeSite, e.site.buildForOne()[0], node)
 	default:
-		e.host.Network.Send(node, messaging.KindSpaceTotals, e.sources.buildSiteTotals().encodeCounts())
+		e.sendTotals(e.buildSiteTotals(), node)
 	}
 }
 
-func (e *totalsExchange) setElection(current election) {
-	listAll := func() [][]hostid.Node {
-		return [][]hostid.Node{scopeGroup: e.listRecipients(scopeGroup), scopeSite: e.listRecipients(scopeSite)}
-	}
-	previous := listAll()
-	e.election = current
+func (e *totalsExchange) isLinked(node hostid.Node) bool {
+	return canMatchWith(e.host, e.topology.self, node)
+}
+
+// updateRecipients must follow every change of the topology or of a link. reconnected, if not 0, may have lost its sum.
+func (e *totalsExchange) updateRecipients(reconnected hostid.Node) {
+	e.parents.updateRecipients(reconnected)
 	// A report that is handled after its link has closed leaves a source behind.
-	for described := range scopeFleet {
-		table := e.sources.getTable(described)
-		table.sources = slices.DeleteFunc(table.sources, func(known *source) bool { return !canMatchWith(e.host, e.self, known.node) })
+	for _, table := range []*sourceTable{&e.sources.hosts, &e.sources.leaves, &e.sources.foreign, &e.sources.groups, &e.sources.sites} {
+		table.sources = slices.DeleteFunc(table.sources, func(known *source) bool { return known.isReporting() && !e.isLinked(known.node) })
 	}
-	for described, nodes := range listAll() {
+	e.sources.parents.sources = slices.DeleteFunc(e.sources.parents.sources, func(known *source) bool {
+		return !slices.Contains(e.parents.recipients, known.node)
+	})
+	for _, described := range []scope{scopeGroup, scopeSite} {
+		nodes := e.listRecipients(described)
 		for _, node := range nodes {
-			if !slices.Contains(previous[described], node) {
-				e.sendInitialSum(scope(described), node)
+			if node == reconnected || !slices.Contains(e.informed[described], node) {
+				e.sendFirstSum(described, node)
 			}
 		}
+		e.informed[described] = nodes
 	}
+	e.publishTotals()
 }
 
-// storeInventory reports whether node's free count has changed.
-func (e *totalsExchange) storeInventory(described scope, node hostid.Node, current inventory) bool {
-	table := e.sources.getTable(described)
-	known := table.findSource(node)
-	hasChanged := known == nil || known.FreeCount != current.FreeCount
+// storeReport stores or withdraws the inventory of node.
+func (e *totalsExchange) storeReport(described scope, node hostid.Node, current inventory) {
 	isOfOtherDomain := !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()
-	if described == scopeHost && (current.HostCount == 0 || isOfOtherDomain) {
+	table := &e.sources.hosts
+	switch {
+	case described == scopeGroup:
+		table = &e.sources.groups
+	case described == scopeSite:
+		table = &e.sources.sites
+	case described == scopeChild && current.Domain == 0:
+		e.sources.leaves.removeSource(node)
+		e.sources.foreign.removeSource(node)
+		return
+	case described == scopeChild && isOfOtherDomain:
+		table = &e.sources.foreign
+	case described == scopeChild:
+		table = &e.sources.leaves
+	case current.HostCount == 0 || isOfOtherDomain:
 		table.removeSource(node)
-	} else if table.storeInventory(node, current); known == nil {
-		e.sendInitialSum(described, node)
+		return
 	}
-	return hasChanged
+	known := table.findSource(node)
+	isFirst := known == nil || !known.isReporting()
+	table.storeInventory(node, current)
+	if isFirst {
+		e.sendFirstSum(described, node)
+	}
 }
 
-func (e *totalsExchange) handleLinkChange(node hostid.Node) {
-	isLinked := canMatchWith(e.host, e.self, node)
-	for described := range scopeFleet {
-		if table := e.sources.getTable(described); !isLinked && table.findSource(node) != nil {
-			table.removeSource(node)
-			e.publishTotals()
-		} else if isLinked && described != scopeHost && slices.Contains(e.listRecipients(described), node) {
-			e.sendInitialSum(described, node)
-		}
+// storeParentTotals reports whether node is a parent.
+func (e *totalsExchange) storeParentTotals(node hostid.Node, sites siteTotals) bool {
+	if !e.parents.storeTotals(node, sites) {
+		return false
 	}
+	// A spoke takes all hubs together for one site of another domain.
+	current := sites.sumInventories()
+	current.Spare = assumeContiguous(current.FreeCount)
+	if e.topology.role == roleLeaf {
+		current.Domain = e.topology.domain
+	}
+	e.sources.parents.storeInventory(node, current)
+	return true
 }
 
 func (e *totalsExchange) publishTotals() {
+	if len(e.parents.recipients) > 0 {
+		e.parents.publishInventories()
+	}
 	e.group.publishInventories()
 	e.site.publishInventories()
 	e.fleet.publishInventories()
