@@ -16,8 +16,10 @@ const (
 	KindChangeCounts   Kind = 0x79
 )
 
-// Package membership.
+// Package membership. Kind 0x27 is that of an earlier release.
 const (
+	KindAnswerBatch          Kind = 0x10
+	KindRingAnswerBatch      Kind = 0x11
 	KindWriteRequest         Kind = 0x20
 	KindWriteAcknowledgement Kind = 0x21
 	KindPoll                 Kind = 0x22
@@ -25,7 +27,6 @@ const (
 	KindProposal             Kind = 0x24
 	KindAcceptance           Kind = 0x25
 	KindNotice               Kind = 0x26
-	KindResume               Kind = 0x27
 	KindDomainRequest        Kind = 0x28
 	KindLivenessRequest      Kind = 0x29
 	KindLivenessAnswer       Kind = 0x2a
@@ -124,7 +125,7 @@ func (k Kind) IsCausal() bool { return k < 0x40 }
 func (k Kind) NeedsOnlyEpochs() bool {
 	switch k {
 	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAcceptance, KindHeartbeat,
-		KindNotice, KindResume, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
+		KindNotice, KindAnswerBatch, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
 		return true
 	default:
 		return false

@@ -126,6 +126,12 @@ func TestClaimIsRelayedOnceAndNeverToASlowOwner(t *testing.T) {
 			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 			owner, requester := cluster.Hosts[0], cluster.Hosts[1]
 			offset := refilltest.FindLowestFree(owner)
+			// A round would use relays too.
+			cluster.InterceptMessage = func(message *simulator.Message) {
+				if message.Type != "notice" {
+					message.Deliver()
+				}
+			}
 			test.stop(owner)
 			exhaustFloodBudget(t, cluster, requester)
 			require.Error(t, requester.Claim(offset).Wait().Err)

@@ -4,14 +4,12 @@ import (
 	"time"
 
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/core/messaging"
 )
 
 // admitter is the sender's state of a first admission or a re-admission.
 type admitter struct {
 	*process
 	identity *identityKeeper
-	writer   *writeSender
 	domains  *domainTable
 
 	retry   *retry
@@ -19,7 +17,8 @@ type admitter struct {
 	// A first admission under attempted counts as stalled from stallAt.
 	attempted header
 	stallAt   time.Duration
-	pacing
+	// domainRequestCount requests for a domain have been sent since the site's last epoch.
+	domainRequestCount int
 }
 
 func (a *admitter) scheduleAdmission() {
@@ -29,35 +28,32 @@ func (a *admitter) scheduleAdmission() {
 		return
 	}
 	a.retry.Cancel()
-	a.extendDeferral()
+	a.domainRequestCount = 0
 	a.retry.restartWithin(a.drawFirstRequestDelay())
 }
 
 func (a *admitter) requestAdmission() {
-	attempts := a.retry
 	if !a.identity.needsAdmission() {
 		return
 	}
 	a.abandonStalledAdmission()
-	if newest := a.identity.findOwnDomain(); newest != nil && a.pending == nil {
-		a.writer.sendWrites(newest, []quorumWrite{a.prepareAdmission(newest)})
-		attempts.Reschedule(a.getAdmissionRetryDelay() + a.drawFloodDelay())
-		return
-	}
 	if delay := a.computePostponement(); delay > 0 {
 		a.countEvent("admission_postponed")
-		attempts.Reschedule(delay)
+		a.retry.Reschedule(delay)
 		return
 	}
-	if newest := a.identity.findOwnDomain(); newest != nil {
-		a.writer.broadcastWrites(newest, attempts, a.prepareAdmission(newest))
-	}
+	newest := a.identity.findOwnDomain()
 	if a.identity.Phase != phaseAdmitted && a.hasOnlyStalledDomains(a.self.Site, a.identity.stalled) {
-		a.network.Broadcast(messaging.Fleet, messaging.KindDomainRequest, domainRequest{a.self.Site, attempts.isStalled(), a.identity.stalled})
+		a.requestDomain()
 	}
-	a.countEvent("admission_flooded")
-	attempts.initialDelay = a.getAdmissionRetryDelay()
-	attempts.recordAttempt()
+	if newest == nil {
+		a.retry.Reschedule(a.environment.AddJitter(domainRequestInterval))
+		return
+	}
+	attemptIndex := a.retry.attemptCount
+	a.identity.sendWrites(a.selectVoter(newest, attemptIndex), newest, attemptIndex > 0, a.prepareAdmission(newest))
+	a.retry.initialDelay = a.getAdmissionRetryDelay()
+	a.retry.recordAttempt()
 }
 
 func (a *admitter) prepareAdmission(newest *epoch.Epoch) quorumWrite {

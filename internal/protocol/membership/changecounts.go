@@ -6,7 +6,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
 
@@ -100,6 +99,7 @@ func (m *Membership) ScheduleCountRound() {
 type countRoundRequester struct {
 	domainScope
 	identity *identityKeeper
+	notices  *notifier
 	task     *env.Task
 	// lastPollAt is the time of the latest poll, request for one or epoch, or else of the process's start.
 	lastPollAt time.Duration
@@ -133,8 +133,5 @@ func (r *countRoundRequester) sendRequest() {
 		return
 	}
 	r.countEvent("count_round_requested")
-	newest := r.getNewestEpoch()
-	voter := newest.Voters[r.environment.Random.IntN(min(len(newest.Voters), epoch.MinVoterCount))]
-	r.network.Send(voter.Node, messaging.KindNotice, notice{Header: createHeader(newest), NeedsRound: true})
-	r.postponeRequest()
+	r.notices.requestRound()
 }

@@ -13,9 +13,9 @@ import (
 
 // askDeclaredHosts asks the targets of the round's evidence over connections that wait for neither host's log.
 func (r *round) askDeclaredHosts() {
-	r.unsyncedAnswers = make(map[hostid.Node]hostid.ID)
 	declared := slices.DeleteFunc(slices.SortedFunc(maps.Keys(r.result.Evidence), hostid.ID.Compare), func(id hostid.ID) bool {
-		return r.coordinator.scheduler.evidence[id].isFromHost
+		_, hasAnswered := r.unsyncedAnswers[id.Node]
+		return hasAnswered || r.answered[id.Node] || r.coordinator.scheduler.evidence[id].isFromHost
 	})
 	for _, id := range declared[:min(len(declared), maxUnsyncedCount)] {
 		r.coordinator.network.SendUnsynced(id.Node, messaging.KindUnsyncedRequest, livenessRequest{Token: r.proposer.Ballot().Nonce})

@@ -12,11 +12,16 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, messaging.KindWriteRequest, m.handleWriteRequest)
 	registerHandler(m, messaging.KindWriteAcknowledgement, m.handleWriteAcknowledgement)
 	registerHandler(m, messaging.KindPoll, func(from hostid.Node, message *poll) error {
-		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.responder.handlePoll(from, message) })
 	})
 	registerHandler(m, messaging.KindAnswer, m.handleAnswer)
 	registerHandler(m, messaging.KindMemberAnswer, m.handleAnswer)
+	registerHandler(m, messaging.KindAnswerBatch, func(from hostid.Node, batch *answerBatch) error {
+		return m.handleAnswerBatch(from, batch, false)
+	})
+	registerHandler(m, messaging.KindRingAnswerBatch, func(from hostid.Node, batch *answerBatch) error {
+		return m.handleAnswerBatch(from, batch, true)
+	})
 	registerHandler(m, messaging.KindProposal, func(from hostid.Node, message *proposal) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.voter.handleProposal(from, message) })
 	})
@@ -28,7 +33,6 @@ func (m *Membership) registerHandlers() {
 	})
 	registerHandler(m, messaging.KindSplitReport, m.handleSplitReport)
 	registerHandler(m, messaging.KindNotice, func(from hostid.Node, message *notice) error {
-		m.resumer.recordStall(message.IsStalled)
 		return m.dispatchToDomain(message.Header, func(d *domain) error {
 			if d.notices.isVoter() && m.identity.inheritEvidence(message.Abandoned) {
 				m.domains.restartNotices()
@@ -37,7 +41,6 @@ func (m *Membership) registerHandlers() {
 		})
 	})
 	registerHandler(m, messaging.KindRelease, m.releases.handleRelease)
-	registerHandler(m, messaging.KindResume, m.resumer.handleResume)
 	registerHandler(m, messaging.KindDomainRequest, m.founder.handleDomainRequest)
 	registerHandler(m, messaging.KindLivenessRequest, m.poller.handleRequest)
 	registerHandler(m, messaging.KindLivenessAnswer, m.poller.handleAnswer)
@@ -67,9 +70,8 @@ func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
 }
 
 func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest) error {
-	m.resumer.recordStall(request.IsStalled)
 	newest := m.replica.Epoch(request.Header.Domain)
-	if newest != nil && newest.Number > request.Header.Epoch && newest.IsRecentVoter(m.self.Node) {
+	if newest != nil && newest.Number > request.Header.Epoch && (request.NeedsRelay || newest.IsRecentVoter(m.self.Node)) {
 		m.countEvent("write_outdated")
 		m.network.Send(from, messaging.KindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
 	}
@@ -77,11 +79,8 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if d == nil {
 		return nil
 	}
-	if slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
-		m.admission.recordPeerRequest(from, newest.Site)
-		if d.hook.isPrimary {
-			defer d.hook.scheduleFenceHook()
-		}
+	if d.hook.isPrimary && slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
+		defer d.hook.scheduleFenceHook()
 	}
 	d.voter.storeWrites(from, request)
 	return nil

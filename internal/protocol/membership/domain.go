@@ -9,8 +9,12 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// jitterPerMember spreads what all members of a domain send at about the same time.
-const jitterPerMember = 300 * time.Microsecond
+// Requests that many members of a domain may send together are spread over jitterPerMember
+// for each member, up to maxJitterWindow. The poll that the first one causes replaces the others.
+const (
+	jitterPerMember = 300 * time.Microsecond
+	maxJitterWindow = 500 * time.Millisecond
+)
 
 // domain is the host's state for one domain, whether or not it belongs to it.
 type domain struct {
@@ -44,6 +48,7 @@ func (t *domainTable) findCurrentDomain(message header) *domain {
 
 func (d *domain) applyEpoch(isUnchanged bool) {
 	d.coordinator.stopRound()
+	clear(d.responder.waves)
 	d.voter.pruneWrites()
 	d.scheduler.resetScheduler(isUnchanged)
 	d.notices.resetNotices(isUnchanged)
@@ -51,7 +56,7 @@ func (d *domain) applyEpoch(isUnchanged bool) {
 }
 
 func computeJitterWindow(newest *epoch.Epoch) time.Duration {
-	return jitterPerMember * time.Duration(len(newest.Members))
+	return min(jitterPerMember*time.Duration(len(newest.Members)), maxJitterWindow)
 }
 
 // findActiveMember returns the active identity of node in newest, or nil.

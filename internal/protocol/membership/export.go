@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -19,56 +21,38 @@ const maxWritesPerRequest = 256
 // firstAttemptTimeout is how long an export waits for its quorum before it goes through another voter.
 const firstAttemptTimeout = 150 * time.Millisecond
 
-// floodTimeoutFactor times that timeout is when an export is flooded.
-const floodTimeoutFactor = 3
-
 // latencyRetention is how long a slow export lengthens firstAttemptTimeout.
 const latencyRetention = 5 * time.Second
-
-// exportRetryDelay separates the first two floods of an export.
-const exportRetryDelay = 500 * time.Millisecond
 
 // exporter holds the host's own exports that are not yet in the ring. They
 // are never cancelled while the identity lasts.
 type exporter struct {
 	*process
-	writer   *writeSender
 	identity *identityKeeper
 	domains  *domainTable
 	waitList *waitList
 
-	retry   *retry
+	task    *env.Task
 	pending []*pendingExport
-	// unsent holds the exports of the current event, which share one message.
-	unsent []quorumWrite
 	// latency is how long the successful attempt of the export that completed at completedAt took.
 	latency, completedAt time.Duration
-	// slowRelay is the last voter through which a first attempt timed out, and fastRelay
-	// the one that has since completed a write in its place.
-	slowRelay, fastRelay hostid.Node
+	// relayIndex selects the voter that relays the exports. A timeout advances it, and a completed export restores its own.
+	relayIndex int
 }
 
 type pendingExport struct {
 	pendingWrite
 	done func()
-	// queuedAt is the time of the first attempt under the newest epoch.
-	queuedAt time.Duration
-	// relay is the voter of that attempt, and secondRelay that of the one at relayedAgainAt, or 0.
-	relay, secondRelay hostid.Node
-	// floodedAt is the time of the first flood, or 0.
-	relayedAgainAt, floodedAt time.Duration
+	// attempts lists those under the newest epoch.
+	attempts []exportAttempt
+	// dueAt is the time of the next attempt.
+	dueAt time.Duration
 }
 
-// getAttemptTime returns when the export was first sent to voter.
-func (p *pendingExport) getAttemptTime(voter hostid.Node) time.Duration {
-	switch voter {
-	case p.relay:
-		return p.queuedAt
-	case p.secondRelay:
-		return p.relayedAgainAt
-	default:
-		return max(p.queuedAt, p.floodedAt)
-	}
+type exportAttempt struct {
+	relay      hostid.Node
+	relayIndex int
+	sentAt     time.Duration
 }
 
 func (e *exporter) startExport(records ring.Records, done func()) {
@@ -79,11 +63,10 @@ func (e *exporter) startExport(records ring.Records, done func()) {
 	e.queueExport(export)
 }
 
+// queueExport makes a first attempt after the current event, whose exports share one message.
 func (e *exporter) queueExport(export *pendingExport) {
-	export.queuedAt, export.relay, export.secondRelay, export.floodedAt = e.environment.Now(), e.selectRelay(), 0, 0
-	if e.unsent = append(e.unsent, export.write); len(e.unsent) == 1 {
-		e.environment.Post(e.sendNewExports)
-	}
+	export.attempts, export.dueAt = nil, e.environment.Now()
+	e.environment.Post(e.sendDueExports)
 }
 
 func (e *exporter) listPending() ring.Records {
@@ -106,42 +89,15 @@ func coversRecord(exports ring.Records, record ring.Record) bool {
 	return unexplained.Count() == 0
 }
 
-func (e *exporter) sendNewExports() {
-	writes := e.unsent
-	e.unsent = nil
-	if !e.isRunning() || len(e.pending) == 0 {
-		return
-	}
-	e.relayWrites(writes)
-	if !e.retry.IsScheduled() {
-		e.retry.restartWithin(firstAttemptTimeout)
-	}
-}
-
-func (e *exporter) selectRelay() hostid.Node {
-	newest := e.replica.Epoch(e.identity.ID.Domain)
-	if e.fastRelay != e.slowRelay && newest.Voters.Contains(e.fastRelay) && !e.writer.health.isSuspected(e.fastRelay) {
-		return e.fastRelay
-	}
-	return e.writer.selectRelay(newest, e.slowRelay)
-}
-
-func (e *exporter) relayWrites(writes []quorumWrite) {
-	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
-		e.writer.sendThrough(e.selectRelay(), e.replica.Epoch(e.identity.ID.Domain), batch)
-	}
-}
-
 // restartExports repeats the pending writes under a new epoch.
 func (e *exporter) restartExports() {
-	e.retry.Cancel()
 	for _, export := range e.pending {
 		e.countEvent("export_restarted")
 		e.queueExport(export)
 	}
 }
 
-// computeExportTimeout grows while exports are slow, because floods would make them slower.
+// computeExportTimeout grows while exports are slow, because repetitions would make them slower.
 func (e *exporter) computeExportTimeout() time.Duration {
 	timeout := e.domains.getDomain(e.identity.ID.Domain).scheduler.scaleTimeout(firstAttemptTimeout)
 	if e.environment.Now() > e.completedAt+latencyRetention {
@@ -150,48 +106,43 @@ func (e *exporter) computeExportTimeout() time.Duration {
 	return max(timeout, 2*e.latency)
 }
 
-// listOverdue returns the writes whose first attempt was at least timeout ago.
-func (e *exporter) listOverdue(timeout time.Duration) (overdue []*pendingExport) {
-	return slices.DeleteFunc(slices.Clone(e.pending), func(export *pendingExport) bool { return e.environment.Now() < export.queuedAt+timeout })
-}
-
-// relayExportsAgain sends each write whose first attempt has timed out through another voter, once.
-// Later exports use that voter too, because the first may be paused.
-func (e *exporter) relayExportsAgain() {
+// sendDueExports sends the new exports, and repeats through the next voter those that have timed out.
+func (e *exporter) sendDueExports() {
+	if !e.isRunning() || len(e.pending) == 0 {
+		return
+	}
+	now, newest := e.environment.Now(), e.replica.Epoch(e.identity.ID.Domain)
+	due := slices.DeleteFunc(slices.Clone(e.pending), func(export *pendingExport) bool { return export.dueAt > now })
+	isRepeat := slices.ContainsFunc(due, func(export *pendingExport) bool { return len(export.attempts) > 0 })
+	if isRepeat {
+		e.countEvent("export_relayed_again")
+		e.relayIndex++
+		// All pending exports share the repetition, so that its rate does not depend on their number.
+		due = e.pending
+	}
+	attempt := exportAttempt{e.selectVoter(newest, e.relayIndex), e.relayIndex, now}
+	policy := backoff.Policy{Initial: e.computeExportTimeout(), Limit: maxRetryDelay}
 	var writes []quorumWrite
-	for _, export := range e.listOverdue(e.computeExportTimeout()) {
-		if export.secondRelay == 0 {
-			e.slowRelay, writes = export.relay, append(writes, export.write)
-			export.secondRelay, export.relayedAgainAt = e.selectRelay(), e.environment.Now()
+	for _, export := range due {
+		export.dueAt, writes = now+policy.ComputeDelay(len(export.attempts)), append(writes, export.write)
+		if len(export.attempts) < epoch.MaxVoterCount {
+			export.attempts = append(export.attempts, attempt)
 		}
 	}
-	if len(writes) > 0 {
-		e.countEvent("export_relayed_again")
-		e.relayWrites(writes)
-	}
+	e.identity.sendWrites(attempt.relay, newest, isRepeat, writes...)
+	next := slices.MinFunc(e.pending, func(first, second *pendingExport) int { return cmp.Compare(first.dueAt, second.dueAt) })
+	e.task.Reschedule(next.dueAt - now)
 }
 
-// resendExports floods the writes that two relays have failed to complete.
-func (e *exporter) resendExports() {
-	e.relayExportsAgain()
-	overdue := e.listOverdue(floodTimeoutFactor * e.computeExportTimeout())
-	if len(overdue) == 0 {
-		e.retry.restartWithin(firstAttemptTimeout / 2)
-		return
+// recordLatency measures the attempt of a completed export that went through relay, and keeps that relay.
+func (e *exporter) recordLatency(export *pendingExport, relay hostid.Node) {
+	for _, attempt := range slices.Backward(export.attempts) {
+		if attempt.relay == relay {
+			e.completedAt, e.relayIndex = e.environment.Now(), attempt.relayIndex
+			e.latency = e.completedAt - attempt.sentAt
+			return
+		}
 	}
-	if delay := e.network.DrawFloodDelay(); delay > 0 {
-		e.retry.Reschedule(delay)
-		return
-	}
-	e.countEvent("export_flooded")
-	var writes []quorumWrite
-	for _, export := range overdue {
-		export.floodedAt, writes = cmp.Or(export.floodedAt, e.environment.Now()), append(writes, export.write)
-	}
-	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
-		e.writer.broadcastWrites(e.replica.Epoch(e.identity.ID.Domain), e.retry, batch...)
-	}
-	e.retry.recordAttempt()
 }
 
 // recordExportAcknowledgement counts a voter's acknowledgement that has arrived from relay.
@@ -200,11 +151,7 @@ func (e *exporter) recordExportAcknowledgement(relay hostid.Node, message *write
 	for _, export := range e.pending {
 		if export.recordAcknowledgement(message, newest) {
 			e.countEvent("export_acknowledged")
-			e.completedAt = e.environment.Now()
-			e.latency = e.completedAt - export.getAttemptTime(relay)
-			if relay != export.relay {
-				e.fastRelay = relay
-			}
+			e.recordLatency(export, relay)
 			completed = append(completed, export.write.Exports...)
 		}
 	}
@@ -215,9 +162,6 @@ func (e *exporter) recordExportAcknowledgement(relay hostid.Node, message *write
 		e.environment.Logger.Error("cannot merge a completed export", "error", err)
 	}
 	e.completeExports()
-	if len(e.pending) > 0 {
-		e.retry.restartWithin(exportRetryDelay)
-	}
 }
 
 // completeExports ends the exports that the ring includes, whether this host
@@ -248,7 +192,7 @@ func (e *exporter) endExport(export *pendingExport) {
 	e.environment.Log.Append(entryExportEnd, codec.Encode(export.write.Token))
 	e.removeExport(export.write.Token)
 	if len(e.pending) == 0 {
-		e.retry.Cancel()
+		e.task.Cancel()
 		e.waitList.scheduleWaiters()
 	}
 }

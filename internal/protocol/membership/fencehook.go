@@ -7,7 +7,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 )
 
 const (
@@ -17,6 +16,8 @@ const (
 	// hookRepeatInterval, which adds to the time from the inventory's report to the reclaim.
 	minHookDelay       = 250 * time.Millisecond
 	hookRepeatInterval = 2 * time.Second
+	// backupHookDelay gives the primary callers and their rounds the time to finish before any other member calls.
+	backupHookDelay = 15 * time.Second
 	// hookDelayPerMember sets the interval of every other member, so that together
 	// they call at a constant rate. They matter if only some hosts have a working hook.
 	hookDelayPerMember = 5 * time.Second
@@ -115,7 +116,7 @@ func (h *hookCaller) scheduleFenceHook() {
 		h.task.ScheduleWithin(h.environment.AddJitter(hookRepeatInterval))
 	case wasEmpty:
 		// One draw for each epoch would raise the rate.
-		h.task.ScheduleWithin(hookRepeatInterval + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
+		h.task.ScheduleWithin(backupHookDelay + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 	}
 }
 
@@ -180,6 +181,6 @@ func (h *hookCaller) publishResult(query HookQuery, result HookResult) {
 	case h.isPrimary:
 		h.domains.getDomain(h.id).scheduler.holdHookAnswers(answers)
 	default:
-		h.broadcastToVoters(newest, 0, messaging.KindNotice, notice{Header: createHeader(newest), HookAnswers: answers})
+		h.domains.getDomain(h.id).notices.notifyVoters(notice{HookAnswers: answers}, 0)
 	}
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// domainRequestJitter spreads the first requests of a new site's hosts.
 	domainRequestJitter = 100 * time.Millisecond
+	// domainRequestInterval is the time after which a host without a domain asks another founder.
+	domainRequestInterval = time.Second
 	// foundingStagger separates the voters that could found a domain. A duplicate
 	// domain is harmless, but space moves between domains only by export.
 	foundingStagger = 400 * time.Millisecond
@@ -21,23 +23,19 @@ const (
 // domainFounder founds a domain for a site that has none with a quorum.
 type domainFounder struct {
 	*process
-	resumer   *resumer
-	admission *admitter
-	identity  *identityKeeper
-	poller    *poller
-	freezer   *freezer
+	identity *identityKeeper
+	poller   *poller
+	freezer  *freezer
 
 	foundings map[string]bool
 }
 
-func (f *domainFounder) handleDomainRequest(from hostid.Node, request *domainRequest) error {
-	f.resumer.recordStall(request.IsStalled)
-	f.admission.recordPeerRequest(from, request.Site)
+func (f *domainFounder) handleDomainRequest(_ hostid.Node, request *domainRequest) error {
 	if !f.canFoundDomain(request) || f.foundings[request.Site] || len(f.foundings) >= replica.MaxDomainCount {
 		return nil
 	}
-	// A poll is a flood, so only the first voters of each domain start one.
-	if delay, isFirstVoter := f.computeFoundingDelay(); isFirstVoter || len(f.listSiteDomains(request.Site)) == 0 {
+	delay, isFounder := f.computeFoundingDelay(request)
+	if isFounder {
 		f.foundings[request.Site] = true
 		f.newTask(func() { f.pollStalledDomains(request) }).Reschedule(delay)
 	}
@@ -50,17 +48,18 @@ func (f *domainFounder) canFoundDomain(request *domainRequest) bool {
 		f.hasOnlyStalledDomains(request.Site, request.StalledEpochs) && len(f.replica.Epochs()) < replica.MaxDomainCount
 }
 
-// computeFoundingDelay orders the first voters of each domain before all other
-// members, since either side of a split may be the one that is asked.
-func (f *domainFounder) computeFoundingDelay() (delay time.Duration, isFirstVoter bool) {
+// computeFoundingDelay lets only the first voters of each domain, in turn, answer a flooded request.
+func (f *domainFounder) computeFoundingDelay(request *domainRequest) (delay time.Duration, isFounder bool) {
+	if request.IsDirect {
+		return 0, true
+	}
 	epochs := f.replica.Epochs()
 	for index, newest := range epochs {
 		if rank := newest.Voters.Index(f.self.Node); newest.Domain == f.identity.ID.Domain && rank >= 0 && rank < epoch.MinVoterCount {
 			return foundingStagger * time.Duration(rank*len(epochs)+index), true
 		}
 	}
-	window := foundingStagger * time.Duration(min(f.replica.CountMembers(), 100))
-	return foundingStagger*time.Duration(epoch.MinVoterCount*len(epochs)) + f.environment.DrawDelay(window), false
+	return 0, false
 }
 
 // pollStalledDomains founds a domain if the site has none, or if a quorum
@@ -78,6 +77,7 @@ func (f *domainFounder) pollStalledDomains(request *domainRequest) {
 	f.countEvent("stalled_domain_polled")
 	f.poller.startPoll(&LivenessPoll{
 		Targets: append(ListRecentVoters(stalled...), ListRecentVoters(own)...), Timeout: quorumTimeout, IsSufficient: hasSiteQuorum,
+		isAutomatic: true,
 		Done: func(answers LivenessAnswers) {
 			answered := answers.CollectNodes()
 			f.finishFounding(request, !hasSiteQuorum(answered) && f.freezer.hasReachedQuorum(own, answered))

@@ -107,7 +107,7 @@ func TestOnlyTheFirstVotersOfTheirOwnDomainPollAStalledOne(t *testing.T) {
 		require.Empty(t, h.founder.foundings, "the domain has not stalled")
 		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "b", StalledEpochs: []header{createHeader(stalled)}}))
 		require.Equal(t, index == 0, h.founder.foundings["b"], voters)
-		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "c"}))
-		require.True(t, h.founder.foundings["c"], "a site without a domain needs no poll")
+		require.NoError(t, h.founder.handleDomainRequest(9, &domainRequest{Site: "c", IsDirect: true}))
+		require.True(t, h.founder.foundings["c"], "any member answers a direct request")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 )
@@ -76,7 +77,7 @@ func (h *healthTracker) handleReachabilityChange(node hostid.Node) {
 		}
 	}
 	if isReported {
-		state.earliestReport = now + computeBackoff(suspectReportDelay, state.reportCount, maxRetryDelay)
+		state.earliestReport = now + backoff.Policy{Initial: suspectReportDelay, Limit: maxRoundDelay}.ComputeDelay(state.reportCount)
 		state.reportCount++
 	}
 }

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 )
 
-// A joiner whose admission stalls tries its site's other domains. If all stall, it asks the
-// fleet for a new one, and meanwhile takes turns among them, since any may regain its quorum.
+// A joiner whose admission stalls tries its site's other domains. If all stall, it asks a
+// member for a new one, and meanwhile takes turns among them, since any may regain its quorum.
 
 // listSiteDomains returns the newest epochs of the domains of site that a host can join.
 // The largest is first, so that the others lose their members over time.
@@ -62,4 +66,37 @@ func (a *admitter) abandonStalledAdmission() {
 		a.identity.abandonIdentity()
 		a.pending = nil
 	}
+}
+
+// requestDomain asks one member to found a domain for the host's site.
+func (a *admitter) requestDomain() {
+	if founder := a.selectFounder(a.domainRequestCount); founder != 0 {
+		request := domainRequest{Site: a.self.Site, IsDirect: true, StalledEpochs: a.identity.stalled}
+		a.sendAttempt([]hostid.Node{founder}, a.domainRequestCount > 0, messaging.KindDomainRequest, request)
+	}
+	a.domainRequestCount++
+}
+
+// selectFounder returns the target of the request with the given index, or 0. The first is the same for all
+// hosts of a site, so that they get one domain. Every second is of a neighbor's domain, which a split has not cut off.
+func (a *admitter) selectFounder(index int) hostid.Node {
+	var domains []*epoch.Epoch
+	layout := a.getLayout()
+	for _, site := range slices.Concat(layout.RankHubs(a.self.Site), layout.Spokes) {
+		if site != a.self.Site {
+			domains = append(domains, a.listSiteDomains(site)...)
+		}
+	}
+	if len(domains) == 0 {
+		return 0
+	}
+	newest := domains[index/2%len(domains)]
+	if near := slices.IndexFunc(domains, a.hasMemberNeighbor); index%2 == 1 && near >= 0 {
+		newest = domains[near]
+	}
+	founders := slices.DeleteFunc(listActiveNodes(newest), a.isSuspected)
+	if len(founders) == 0 {
+		return 0
+	}
+	return founders[xxh3.HashStringSeed(a.self.Site, uint64(index))%uint64(len(founders))]
 }

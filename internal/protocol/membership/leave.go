@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -113,8 +112,8 @@ func (l *leaver) requestVote(domain hostid.Domain, lastNumber uint32, attemptCou
 	if newest.Number >= lastNumber || !l.isRunning() || l.identity.isLeaving || l.identity.getAdmittedID().Domain != domain {
 		return
 	}
-	l.broadcastToVoters(newest, attemptCount, messaging.KindNotice, notice{Header: createHeader(newest), NeedsRound: true})
-	l.environment.AfterFunc(computeBackoff(noticeRetryDelay, attemptCount, maxRetryDelay), func() { l.requestVote(domain, lastNumber, attemptCount+1) })
+	l.domains.getDomain(domain).notices.notifyVoters(notice{NeedsRound: true}, attemptCount)
+	l.environment.AfterFunc(requestBackoff.ComputeDelay(attemptCount), func() { l.requestVote(domain, lastNumber, attemptCount+1) })
 }
 
 // listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may.

@@ -28,11 +28,9 @@ type Membership struct {
 	staleness  *staleDetector
 	admission  *admitter
 	exports    *exporter
-	writer     *writeSender
 	unreported *unreportedAddresses
 	leaver     *leaver
 	health     *healthTracker
-	resumer    *resumer
 	founder    *domainFounder
 	freezer    *freezer
 	poller     *poller
@@ -128,7 +126,6 @@ func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
 }
 
 func (m *Membership) handleConnected(peer messaging.Peer) {
-	m.resumer.scheduleResume(peer)
 	m.domains.scheduleSplitPoll(peer.Node, true)
 	m.domains.scheduleVoterReplacements(peer.Site)
 }

@@ -75,12 +75,11 @@ func validateWrites(writes []storedWrite, blockSize uint32) error {
 	return nil
 }
 
+// writeRequest asks a voter to store writes. Key 4, here and in poll and notice, is that of an earlier release.
 type writeRequest struct {
 	Header header        `cbor:"1,keyasint"`
 	Sender hostid.ID     `cbor:"2,keyasint"`
 	Writes []quorumWrite `cbor:"3,keyasint"`
-	// IsStalled, here and in other floods, means that the sender is backing off. See resumer.
-	IsStalled bool `cbor:"4,keyasint,omitempty"`
 	// NeedsRelay asks the receiving voter to pass the request on to the others.
 	NeedsRelay bool `cbor:"5,keyasint,omitempty"`
 }
@@ -120,9 +119,10 @@ type writeAcknowledgement struct {
 type poll struct {
 	Header header       `cbor:"1,keyasint"`
 	Ballot paxos.Ballot `cbor:"2,keyasint"`
-	// IsDirect asks every receiver, of any domain, to answer without delay.
-	IsDirect  bool `cbor:"3,keyasint,omitempty"`
-	IsStalled bool `cbor:"4,keyasint,omitempty"`
+	// IsDirect asks every receiver, of any domain, to answer to the sender, which is the coordinator.
+	IsDirect bool `cbor:"3,keyasint,omitempty"`
+	// WaveNumber counts the waves of a ballot from 1. It is 0 in a poll that the receiver does not pass on.
+	WaveNumber uint8 `cbor:"5,keyasint,omitempty"`
 }
 
 // heartbeat tells the voters that a round is still running.
@@ -201,13 +201,15 @@ type notice struct {
 	Header     header      `cbor:"1,keyasint"`
 	NeedsRound bool        `cbor:"2,keyasint,omitempty"`
 	Evidence   []hostid.ID `cbor:"3,keyasint,omitempty"`
-	IsStalled  bool        `cbor:"4,keyasint,omitempty"`
 	// HookAnswers is sent once. The sender calls the hook again if no epoch records them.
 	HookAnswers []epoch.HookAnswer `cbor:"5,keyasint,omitempty"`
 	// Abandoned passes to the voters the evidence that a host which has left still owes other domains.
 	Abandoned []hostid.ID `cbor:"6,keyasint,omitempty"`
 	// HasRebooted requests a round only from the voters that have not rebooted themselves. It is sent once.
 	HasRebooted bool `cbor:"7,keyasint,omitempty"`
+	// NeedsRelay asks the receiving voter to pass the notice on to the others. It then sets Origin to the first sender.
+	NeedsRelay bool        `cbor:"8,keyasint,omitempty"`
+	Origin     hostid.Node `cbor:"9,keyasint,omitempty"`
 }
 
 // splitReport says whether any voter of a remote domain answers.
@@ -219,13 +221,11 @@ type splitReport struct {
 	PolledEpoch uint32        `cbor:"4,keyasint,omitempty"`
 }
 
-// resume tells stalled hosts that a new link exists.
-type resume struct{}
-
-// domainRequest asks any member to found a domain for Site.
+// domainRequest asks a member to found a domain for Site.
 type domainRequest struct {
-	Site      string `cbor:"1,keyasint"`
-	IsStalled bool   `cbor:"2,keyasint,omitempty"`
+	Site string `cbor:"1,keyasint"`
+	// IsDirect is false in the flood of a daemon of commit 4c224661.
+	IsDirect bool `cbor:"4,keyasint,omitempty"`
 	// StalledEpochs lists the epochs of the site under which the sender's admission has timed out.
 	StalledEpochs []header `cbor:"3,keyasint,omitempty"`
 }

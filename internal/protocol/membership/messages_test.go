@@ -44,18 +44,19 @@ func FuzzMessage(f *testing.F) {
 	ballot, request := h.domains.getDomain(1).coordinator.round.proposer.Ballot(), createExportRequest(peerID, 110)
 	host := introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: peerID, Name: "peer"}}}
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
+	relayed := codec.Encode(answer{Header: firstHeader, Ballot: ballot, Host: host})
 	for kind, body := range map[messaging.Kind]any{
 		messaging.KindWriteRequest:         request,
 		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, 1},
-		messaging.KindPoll:                 poll{firstHeader, ballot, true, true},
+		messaging.KindPoll:                 poll{firstHeader, ballot, true, 1},
 		messaging.KindAnswer:               answer{Header: firstHeader, Ballot: ballot, Host: host, Writes: writes, Vote: &paxos.Acceptor{Promised: ballot}, Abandoned: []hostid.ID{peerID}},
 		messaging.KindMemberAnswer:         answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},
 		messaging.KindProposal:             h.createProposal(ballot),
 		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
-		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, true, nil, []hostid.ID{foreignID}, false},
+		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, nil, []hostid.ID{foreignID}, false, true, 0},
 		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
 		messaging.KindSplitReport:          splitReport{Domain: 1, IsUnreachable: true},
-		messaging.KindResume:               resume{},
+		messaging.KindAnswerBatch:          answerBatch{firstHeader, waveID{Ballot: ballot, Number: 1}, []encodedAnswer{{Node: peerID.Node, Body: relayed}}, true},
 		messaging.KindDomainRequest:        domainRequest{Site: "b"},
 		messaging.KindLivenessRequest:      livenessRequest{1},
 		messaging.KindLivenessAnswer:       LivenessAnswer{Host: host},

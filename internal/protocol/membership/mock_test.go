@@ -45,6 +45,7 @@ type logEntry struct {
 }
 
 func (h *mockHost) Send(_ hostid.Node, _ messaging.Kind, body any)                { h.sent = append(h.sent, body) }
+func (h *mockHost) SendThroughRelay(_, _ hostid.Node, _ messaging.Kind, _ any)    {}
 func (h *mockHost) Broadcast(messaging.Scope, messaging.Kind, any)                {}
 func (h *mockHost) Multicast(messaging.Scope, []hostid.Node, messaging.Kind, any) {}
 func (h *mockHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {

@@ -1,14 +1,17 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -19,10 +22,10 @@ const (
 	declarationTimeout = 15 * time.Second
 	// evidenceRetention is how long a voter holds evidence after the last notice of it.
 	evidenceRetention = 10 * time.Second
-	// descriptionDelayPerMember spreads the requests to update a row. Every row may
-	// be out of date at once, and one round updates them all.
-	descriptionDelayPerMember = 5 * time.Millisecond
 )
+
+// requestBackoff separates the requests for a round that no command waits for.
+var requestBackoff = backoff.Policy{Initial: noticeRetryDelay, Limit: maxRoundDelay}
 
 // notifier is the sender's state of the notices to one domain.
 type notifier struct {
@@ -43,7 +46,7 @@ type notifier struct {
 // reportState limits the rate of reports about unreachable hosts of one domain.
 type reportState struct {
 	reportTask *env.Task
-	// requestCount polls and requests for one have been seen under the newest epoch.
+	// requestCount polls and own requests for one have occurred under the newest epoch.
 	requestCount   int
 	earliestReport time.Duration
 }
@@ -75,14 +78,14 @@ func (n *notifier) buildNotice() *notice {
 	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {
 		return nil
 	}
-	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, Abandoned: abandoned, IsStalled: n.retry.isStalled()}
+	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, Abandoned: abandoned}
 }
 
 func (n *notifier) sendNotice() {
 	if message := n.buildNotice(); message != nil {
 		// A host that lost this epoch in a crash could resume an identity that it has declared abandoned.
 		n.environment.Log.RaiseBarrier()
-		n.broadcastToVoters(n.getNewestEpoch(), n.retry.attemptCount, messaging.KindNotice, message)
+		n.notifyVoters(*message, n.retry.attemptCount)
 		n.retry.recordAttempt()
 	}
 }
@@ -100,22 +103,52 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 		n.retry.Cancel()
 	case n.id == n.identity.ID.Domain && !message.NeedsRound && !slices.ContainsFunc(message.Evidence, func(id hostid.ID) bool { return !n.identity.isAbandoned(id) }):
 		// One epoch can make hundreds of joiners abandon an identity. Their answers
-		// carry the evidence, so they flood it only if the rounds have stopped.
+		// carry the evidence, so they send a notice only if the rounds have stopped.
 		n.retry.Reschedule(abandonedNoticeDelay + n.environment.DrawDelay(abandonedNoticeDelay))
 	case !isUnchanged || !n.retry.IsScheduled():
 		n.retry.restartWithin(0)
 	}
 }
 
+// notifyVoters sends message under the newest epoch. attemptIndex counts the earlier attempts under that epoch.
+func (n *notifier) notifyVoters(message notice, attemptIndex int) {
+	newest := n.getNewestEpoch()
+	message.Header, message.NeedsRelay = createHeader(newest), n.replica.Supports(replica.FeatureUnicastRounds)
+	targets := listNodes(newest.Voters)
+	if message.NeedsRelay {
+		targets = []hostid.Node{n.selectVoter(newest, attemptIndex)}
+	}
+	n.sendAttempt(targets, attemptIndex > 0, messaging.KindNotice, message)
+}
+
+// requestRound asks the voters for a round, and postpones this host's next request.
+func (n *notifier) requestRound() {
+	n.notifyVoters(notice{NeedsRound: true}, n.requestCount)
+	n.recordRoundRequest()
+}
+
+// relayNotice passes message on to the other voters, unless it only repeats a request that they have.
+func (n *notifier) relayNotice(from hostid.Node, message notice) {
+	isRepeat := n.scheduler.isRequested && n.scheduler.pollCount == 0 && !n.getNewestEpoch().IsGapVoter(from)
+	if isRepeat && len(message.Evidence)+len(message.HookAnswers) == 0 && !message.HasRebooted {
+		return
+	}
+	message.NeedsRelay, message.Origin = false, from
+	n.sendToOtherVoters(messaging.KindNotice, message)
+}
+
 func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
-	if message.HasRebooted {
-		if n.isVoter() && !n.identity.isRebootedVoter(n.getNewestEpoch()) {
-			n.scheduler.requestRound()
-		}
+	if !n.isVoter() {
 		return nil
 	}
-	n.recordRoundRequest()
-	if !n.isVoter() {
+	from = cmp.Or(message.Origin, from)
+	if message.NeedsRelay {
+		n.relayNotice(from, *message)
+	}
+	if message.HasRebooted {
+		if !n.identity.isRebootedVoter(n.getNewestEpoch()) {
+			n.scheduler.requestRound()
+		}
 		return nil
 	}
 	n.scheduler.holdHookAnswers(message.HookAnswers)
@@ -137,7 +170,7 @@ func (n *notifier) reportUnreachable() {
 	for node := range n.health.suspects {
 		if n.health.isSuspected(node) && n.health.shouldReport(n.getNewestEpoch(), node) {
 			n.countEvent("unreachable_reported")
-			n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, messaging.KindNotice, notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true})
+			n.requestRound()
 			if n.requestCount >= ignoredRequestCount && n.id == n.identity.ID.Domain && !n.isVoter() {
 				n.split.pollMembersWithoutVoters()
 			}
@@ -146,13 +179,13 @@ func (n *notifier) reportUnreachable() {
 	}
 }
 
-// recordRoundRequest notes a poll or any host's request for one. Every poll
+// recordRoundRequest notes a poll or this host's request for one. Every poll
 // covers all members, so it replaces this host's pending report.
 func (n *notifier) recordRoundRequest() {
 	reports := &n.reportState
 	reports.reportTask.Cancel()
-	reports.earliestReport = n.environment.Now() + computeBackoff(domainReportDelay, reports.requestCount, maxDomainReportDelay)
-	n.scheduleDescription(computeBackoff(noticeRetryDelay, reports.requestCount, maxRetryDelay))
+	reports.earliestReport = n.environment.Now() + backoff.Policy{Initial: domainReportDelay, Limit: maxDomainReportDelay}.ComputeDelay(reports.requestCount)
+	n.scheduleDescription(requestBackoff.ComputeDelay(reports.requestCount))
 	reports.requestCount++
 	n.countRound.postponeRequest()
 }
@@ -166,19 +199,12 @@ func (n *notifier) hasOutdatedRow() bool {
 // scheduleDescription replaces the pending request to update this host's row with one after at least minDelay.
 func (n *notifier) scheduleDescription(minDelay time.Duration) {
 	if n.descriptionTask.Cancel(); n.hasOutdatedRow() {
-		n.descriptionTask.Reschedule(minDelay + n.environment.DrawDelay(descriptionDelayPerMember*time.Duration(len(n.getNewestEpoch().Members))))
+		n.descriptionTask.Reschedule(minDelay + n.environment.DrawDelay(computeJitterWindow(n.getNewestEpoch())))
 	}
 }
 
 func (n *notifier) requestDescription() {
-	if !n.hasOutdatedRow() {
-		return
+	if n.hasOutdatedRow() {
+		n.requestRound()
 	}
-	if delay := n.network.DrawFloodDelay(); delay > 0 {
-		n.scheduleDescription(delay)
-		return
-	}
-	n.scheduleDescription(maxRetryDelay)
-	n.broadcastToVoters(n.getNewestEpoch(), n.requestCount, messaging.KindNotice,
-		notice{Header: createHeader(n.getNewestEpoch()), NeedsRound: true, IsStalled: n.requestCount >= stalledAttemptCount})
 }

@@ -31,7 +31,9 @@ type LivenessPoll struct {
 	IsSufficient func(answered paxos.NodeSet) bool
 	Done         func(answers LivenessAnswers)
 
-	storage *storageWatch
+	// isAutomatic means that no operator has caused the poll, so it is not flooded.
+	isAutomatic bool
+	storage     *storageWatch
 	// unsynced holds the identities of the hosts that have sent an unsyncedAnswer.
 	unsynced   map[hostid.Node]hostid.ID
 	retryCount int
@@ -75,8 +77,12 @@ func (a LivenessAnswers) CollectNodes() paxos.NodeSet {
 
 func (p *poller) startPoll(run *LivenessPoll) {
 	run.answers, run.storage, run.unsynced = LivenessAnswers{}, p.storage, make(map[hostid.Node]hostid.ID)
+	var send func([]hostid.Node, bool, any)
+	if run.isAutomatic {
+		send = p.selectSender(run.Targets, messaging.KindLivenessRequest)
+	}
 	run.token = p.queries.Start(query.Query[LivenessAnswer]{
-		Targets: run.Targets, IsBroadcast: run.Targets == nil, Timeout: run.Timeout, IsSufficient: run.IsSufficient,
+		Targets: run.Targets, IsBroadcast: run.Targets == nil, Timeout: run.Timeout, IsSufficient: run.IsSufficient, Send: send,
 		BuildRequest: func(token uint64, _ time.Duration) any {
 			if isRetry := p.polls[token] != nil; isRetry {
 				p.askWithoutLog(run)

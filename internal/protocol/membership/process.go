@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
@@ -19,7 +20,9 @@ type process struct {
 	// maxVoterCount replaces epoch.MaxVoterCount if it is not zero.
 	maxVoterCount int
 	// isRunning gates every message handler and every task.
-	isRunning       func() bool
+	isRunning func() bool
+	// isSuspected reports whether this host has failed to dial a member.
+	isSuspected     func(hostid.Node) bool
 	getProposedPlan func(hostid.Domain) *block.Plan
 	// changeCounts may be nil.
 	changeCounts ChangeCounts
@@ -66,15 +69,8 @@ func (p *process) storeFirstEpoch(first *epoch.Epoch) error {
 	return p.storeDecidedEpoch(first)
 }
 
-// broadcastToVoters floods a message for the voters of newest, inside the site
-// if that is likely to reach them and has not already failed.
-func (p *process) broadcastToVoters(newest *epoch.Epoch, attemptCount int, kind messaging.Kind, body any) {
-	scope := messaging.Fleet
-	if attemptCount == 0 && newest.Site == p.self.Site && !newest.HasBorrowedVoters() && p.hasMemberNeighbor(newest) {
-		scope = messaging.Site
-	}
-	p.network.Broadcast(scope, kind, body)
-}
+// getLayout returns the division of the sites into hubs and spokes.
+func (p *process) getLayout() *hubs.Layout { return hubs.ComputeLayout(p.replica.Epochs()) }
 
 func (p *process) hasMemberNeighbor(newest *epoch.Epoch) bool {
 	for _, peer := range p.network.Neighbors() {

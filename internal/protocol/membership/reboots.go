@@ -6,7 +6,6 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 )
 
@@ -23,7 +22,7 @@ func (m *Membership) RecordConfirmation() {
 	for _, newest := range m.replica.Epochs() {
 		// Until a round has recorded the token, the loss of another voter can leave a gap.
 		if m.isRunning() && m.identity.isRebootedVoter(newest) {
-			m.broadcastToVoters(newest, 0, messaging.KindNotice, notice{Header: createHeader(newest), HasRebooted: true})
+			m.domains.getDomain(newest.Domain).notices.notifyVoters(notice{HasRebooted: true}, 0)
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (r *reporter) estimateQuorum(newest *epoch.Epoch) bool {
 	unsuspected := newest.CollectActiveVoters(r.replica.Epochs())
 	maps.DeleteFunc(unsuspected, func(node hostid.Node, _ bool) bool { return r.health.isSuspected(node) })
 	rounds := r.domains.getDomain(newest.Domain).scheduler
-	isFailing := rounds.pollCount >= stalledAttemptCount && r.environment.Now() < rounds.roundExpiry+stallRetention
+	isFailing := rounds.pollCount >= stalledPollCount && r.environment.Now() < rounds.roundExpiry+stallRetention
 	return !isFailing && !r.freezer.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
 }
 

@@ -3,7 +3,7 @@ package membership
 import (
 	"slices"
 
-	"ringlet/internal/core/env"
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -11,35 +11,27 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// responder holds the poll that a host other than a voter answers after a
-// random delay. Of competing polls it keeps the one with the highest ballot.
+// responder answers the polls of one domain.
 type responder struct {
 	domainScope
-	domains    *domainTable
 	identity   *identityKeeper
 	voter      *voter
 	health     *healthTracker
 	scheduler  *scheduler
 	unreported *unreportedAddresses
 
-	task        *env.Task
-	coordinator hostid.Node
-	poll        poll
+	// waves holds the recent waves under the newest epoch.
+	waves map[waveID]*wave
 }
 
-func (r *responder) sendDelayedAnswer() {
-	if r.domains.findCurrentDomain(r.poll.Header) != nil {
-		r.sendAnswer(r.coordinator, &r.poll)
-	}
-}
-
-func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
+// buildAnswer logs what the answer promises. needsRing means that it must arrive after this host's ring.
+func (r *responder) buildAnswer(message *poll) (reply answer, needsRing bool) {
 	newest := r.getNewestEpoch()
 	if !r.identity.hasIdentity() && r.identity.needsAdmission() && newest == r.identity.findOwnDomain() {
 		r.identity.createIdentity(newest)
 	}
 	r.voter.pruneWrites()
-	reply := answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
+	reply = answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
 	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.BootToken
@@ -49,12 +41,20 @@ func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	}
 	r.storePolledEpoch()
 	r.countEvent("poll_answered")
-	if records, isSufficient := r.listUnreportedRecords(reply.Host.ID); isSufficient {
+	records, isSufficient := r.listUnreportedRecords(reply.Host.ID)
+	if isSufficient {
 		reply.Records = records
 		r.countEvent("poll_answered_without_ring")
-		r.network.Send(coordinator, messaging.KindMemberAnswer, reply)
-	} else {
+	}
+	return reply, !isSufficient
+}
+
+func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
+	reply, needsRing := r.buildAnswer(message)
+	if needsRing {
 		r.network.Send(coordinator, messaging.KindAnswer, reply)
+	} else {
+		r.network.Send(coordinator, messaging.KindMemberAnswer, reply)
 	}
 }
 
@@ -82,14 +82,29 @@ func (r *responder) listReportedExports(polled *epoch.Epoch) []storedWrite {
 	return writes
 }
 
+// handlePoll answers a direct or flooded poll to its sender, and a wave through that wave.
 func (r *responder) handlePoll(from hostid.Node, message *poll) error {
-	isHighest := r.scheduler.recordBallot(message.Ballot)
-	switch newest := r.getNewestEpoch(); {
-	case message.IsDirect || newest.IsRecentVoter(r.self.Node) || newest.IsGapVoter(r.self.Node):
+	newest := r.getNewestEpoch()
+	isVoter := newest.IsRecentVoter(r.self.Node) || newest.IsGapVoter(r.self.Node)
+	isMember := newest == r.identity.findOwnDomain() && (r.identity.hasIdentity() || r.identity.needsAdmission())
+	var joined *wave
+	if message.WaveNumber != 0 {
+		// The poll leaves before the answer's log entries can delay it.
+		joined = r.joinWave(from, *message, newest)
+		if joined == nil && !message.IsDirect {
+			return nil
+		}
+	}
+	r.scheduler.recordBallot(message.Ballot)
+	switch {
+	case message.IsDirect, message.WaveNumber == 0 && (isVoter || isMember):
 		r.sendAnswer(from, message)
-	case isHighest && newest == r.identity.findOwnDomain() && (r.identity.hasIdentity() || r.identity.needsAdmission()):
-		r.coordinator, r.poll = from, *message
-		r.task.ScheduleWithin(r.environment.DrawDelay(computeJitterWindow(newest)))
+	case joined != nil && isMember && !isVoter:
+		reply, needsRing := r.buildAnswer(message)
+		joined.addAnswers(needsRing, encodedAnswer{Node: r.self.Node, Body: codec.Encode(reply)})
+	}
+	if joined != nil {
+		joined.scheduleBatch()
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -11,17 +10,20 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
 const (
 	// replyTimeout is how long a coordinator waits after the latest reply before it
-	// repeats its request through the whole fleet. It then waits twice as long.
+	// repeats its request to the silent hosts. It then waits twice as long.
 	replyTimeout = 400 * time.Millisecond
 	// heartbeatInterval keeps the other voters from preempting a long round.
 	heartbeatInterval = roundTimeout / 2
 	// joinerTimeout is how long a poll stays open for further joiners after the latest answer.
 	joinerTimeout = 100 * time.Millisecond
+	// maxWaveCount limits the waves of one round.
+	maxWaveCount = 3
 	// maxInvitedDomainCount limits the domains from which one poll invites hosts to become voters.
 	maxInvitedDomainCount = 4
 )
@@ -42,8 +44,10 @@ type round struct {
 	// proposal is nil during the poll.
 	proposal           *proposal
 	timeout, heartbeat *env.Task
-	isRepeated         bool
-	hasInvited         bool
+	// waveNumber is that of the latest wave, or 0 if the poll was flooded.
+	waveNumber uint8
+	isRepeated bool
+	hasInvited bool
 	// hasUnawaitedJoiner means that a host relies on the poll for its admission, so more probably do.
 	hasUnawaitedJoiner bool
 	// completesTakeover means that the decision releases the other domains.
@@ -60,13 +64,14 @@ type coordinator struct {
 	scheduler *scheduler
 	voter     *voter
 	storage   *storageWatch
+	split     *splitDetector
 
 	// round is the current round, or nil.
 	round *round
 }
 
 func (c *coordinator) startRound() {
-	polled, attemptCount := c.getNewestEpoch(), c.scheduler.pollCount
+	polled := c.getNewestEpoch()
 	ballot := paxos.Max(c.scheduler.highestBallot, c.voter.vote.Acceptor.Promised).Next(c.environment.Random)
 	c.scheduler.recordBallot(ballot)
 	r := &round{
@@ -75,7 +80,7 @@ func (c *coordinator) startRound() {
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
 	r.exports.pendingTokens, r.result.BootTokens = make(map[hostid.ID][]uint64), make(map[hostid.Node]uint64)
-	r.result.ChangeCounts = make(map[hostid.Node]uint64)
+	r.result.ChangeCounts, r.unsyncedAnswers = make(map[hostid.Node]uint64), make(map[hostid.Node]hostid.ID)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
 	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
@@ -98,7 +103,12 @@ func (c *coordinator) startRound() {
 	if c.scheduler.gapVoter != 0 {
 		r.awaitNode(c.scheduler.gapVoter)
 	}
-	c.broadcastToVoters(polled, attemptCount, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot, IsStalled: attemptCount >= stalledAttemptCount})
+	if c.replica.Supports(replica.FeatureUnicastRounds) {
+		r.waveNumber = 1
+		c.sendAttempt(listPolledVoters(polled), false, messaging.KindPoll, r.createDirectPoll())
+	} else {
+		c.network.Broadcast(messaging.Fleet, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot})
+	}
 	r.askDeclaredHosts()
 	r.timeout.Reschedule(r.computeTimeout())
 }
@@ -126,15 +136,14 @@ func (r *round) awaitNode(node hostid.Node) {
 // of an overloaded site would add their re-admissions to its load. Suspected hosts
 // get only a fixed time, in which a live one refutes the evidence against it.
 func (r *round) computeTimeout() time.Duration {
-	timeout, jitter := replyTimeout, time.Duration(0)
+	timeout := replyTimeout
 	if !r.awaitsOnlySuspects() {
-		jitter = computeJitterWindow(r.polled)
-		timeout = min(max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency-jitter), replyTimeout<<maxSlowdownExponent)
+		timeout = min(max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency), replyTimeout<<maxSlowdownExponent)
 	}
 	if r.isRepeated {
 		timeout *= 2
 	}
-	return timeout + jitter
+	return timeout
 }
 
 // awaitsOnlySuspects reports whether the poll has its quorum and the answer of every unsuspected host.
@@ -231,21 +240,24 @@ func (r *round) inviteVoters() bool {
 	return len(r.awaited) > 0
 }
 
-// repeatPoll polls the silent hosts again, over any path.
+// repeatPoll polls a few silent hosts again. If more are silent, a relay of their answers may have
+// stopped, so any of the few that runs starts another wave.
 func (r *round) repeatPoll() {
-	targets := maps.Clone(r.awaited)
-	for _, voter := range slices.Concat(r.polled.Voters, r.polled.PreviousVoters) {
-		if !r.answered[voter.Node] {
-			targets[voter.Node] = true
-		}
+	targets, isComplete := r.selectRepeatTargets()
+	if !isComplete && r.waveNumber != 0 {
+		r.waveNumber = min(r.waveNumber+1, maxWaveCount)
 	}
-	r.repeatRequest(slices.Sorted(maps.Keys(targets)), messaging.KindPoll,
-		poll{Header: createHeader(r.polled), Ballot: r.proposer.Ballot(), IsDirect: true})
+	r.repeatRequest(targets, messaging.KindPoll, r.createDirectPoll())
+	r.askDeclaredHosts()
+}
+
+func (r *round) createDirectPoll() poll {
+	return poll{Header: createHeader(r.polled), Ballot: r.proposer.Ballot(), IsDirect: true, WaveNumber: r.waveNumber}
 }
 
 func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body any) {
 	r.isRepeated = true
-	r.coordinator.network.Multicast(messaging.Fleet, targets, kind, body)
+	r.coordinator.sendAttempt(targets, true, kind, body)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -266,6 +278,7 @@ func (r *round) handleTimeout() {
 		r.publishSilentMembers()
 		r.heartbeat.Cancel()
 		r.coordinator.scheduler.scheduleRound()
+		r.awaitQuorum()
 	}
 }
 
@@ -283,22 +296,31 @@ func (r *round) sendProposal() {
 	r.spareVoter.isWaived = r.lacksSpareVoter()
 	r.completesTakeover = r.coordinator.scheduler.releases.isTakeoverComplete(r.polled)
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
-	r.sendToVoters(messaging.KindProposal, r.proposal)
+	silent := func(node hostid.Node) bool { return !r.answered[node] }
+	r.coordinator.sendAttempt(slices.DeleteFunc(listNodes(r.polled.Voters), silent), false, messaging.KindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
 func (r *round) sendHeartbeat() {
-	r.sendToVoters(messaging.KindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
+	r.coordinator.sendAttempt(listNodes(r.polled.Voters), false, messaging.KindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
 	r.heartbeat.Reschedule(heartbeatInterval)
 }
 
-// sendToVoters reaches the voters that have answered, along the paths of their answers.
-func (r *round) sendToVoters(kind messaging.Kind, body any) {
-	for _, voter := range r.polled.Voters {
-		if r.answered[voter.Node] {
-			r.coordinator.network.Send(voter.Node, kind, body)
-		}
+// awaitQuorum asks only the voters while rounds fail, and ends the back-off once enough of them answer.
+func (r *round) awaitQuorum() {
+	c := r.coordinator
+	isFailed := func() bool { return c.round == r && r.hasTimedOut() && c.scheduler.task.IsScheduled() }
+	if !isFailed() || c.scheduler.pollCount < stalledPollCount {
+		return
 	}
+	c.split.startSplitPoll(listPolledVoters(r.polled), r.polled.IsPollQuorum, func(answered paxos.NodeSet) {
+		if !r.polled.IsPollQuorum(answered) {
+			r.awaitQuorum()
+		} else if isFailed() {
+			c.countEvent("quorum_returned")
+			c.scheduler.resumeRounds()
+		}
+	})
 }
 
 func (r *round) handleRejection(promised paxos.Ballot) {

@@ -43,16 +43,19 @@ func TestOnlyVotersAnswerWithTheirRings(t *testing.T) {
 	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+5)
 	counts := map[messaging.Kind]int{}
 	cluster.InterceptMessage = func(message *simulator.Message) {
+		counts[message.Kind]++
 		if message.Type == "answer" {
-			counts[message.Kind]++
-			require.Equal(t, getEpoch(message.To).IsRecentVoter(message.From.Node.Peer().Node), message.Kind == messaging.KindAnswer)
+			isVoter := getEpoch(message.To).IsRecentVoter(message.From.Node.Peer().Node)
+			require.Equal(t, isVoter, message.Kind == messaging.KindAnswer)
 		}
 		message.Deliver()
 	}
 	cluster.AddHost("a")
 	cluster.RunFor(5 * time.Second)
 	require.Positive(t, counts[messaging.KindAnswer])
-	require.Positive(t, counts[messaging.KindMemberAnswer])
+	require.Positive(t, counts[messaging.KindAnswerBatch])
+	require.Positive(t, countEvents(cluster, "poll_answered_without_ring"))
+	require.Zero(t, counts[messaging.KindRingAnswerBatch])
 }
 
 // Every answer takes up to 2 s, which lengthens the poll's timeouts for live hosts.
@@ -99,15 +102,17 @@ func TestExportPassesAPausedRelayWithoutAFlood(t *testing.T) {
 
 func TestEveryMemberAnswersWithItsRingUntilAClosureIsReleased(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+5, 3)
-	answerCount := 0
+	senders := map[*simulator.Host]bool{}
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.Type == "answer" && message.From.Node.Replica.HasUnreleasedClosure() {
-			answerCount++
-			require.Equal(t, messaging.KindAnswer, message.Kind)
+		if message.From.Node.Replica.HasUnreleasedClosure() {
+			require.Zero(t, message.From.Counters["membership.poll_answered_without_ring"])
+			if message.Kind == messaging.KindAnswer || message.Kind == messaging.KindRingAnswerBatch {
+				senders[message.From] = true
+			}
 		}
 		message.Deliver()
 	}
 	simulator.DestroyHosts(sites[1]...)
 	require.NoError(t, sites[0][0].Recover().Wait().Err)
-	require.GreaterOrEqual(t, answerCount, len(sites[0]))
+	require.Len(t, senders, len(sites[0]))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -195,12 +196,12 @@ func (s *scheduler) scheduleRound() {
 	}
 	newest := s.getNewestEpoch()
 	delay := batchDelay + max(0, max(s.roundExpiry, s.backoffExpiry)-s.environment.Now())
-	delay += s.scaleTimeout(coordinatorStagger+computeJitterWindow(newest)/2) * time.Duration(newest.Voters.Index(s.self.Node))
+	delay += s.scaleTimeout(coordinatorStagger) * time.Duration(newest.Voters.Index(s.self.Node))
 	if reason == reasonReboot {
 		delay += rebootRoundDelay
 	}
 	if reason == s.ineffectiveReason {
-		delay += computeBackoff(time.Second, s.ineffectiveCount, maxIneffectiveDelay)
+		delay += backoff.Policy{Initial: time.Second, Limit: maxIneffectiveDelay}.ComputeDelay(s.ineffectiveCount)
 	}
 	s.task.ScheduleWithin(delay)
 }
@@ -224,32 +225,30 @@ func (s *scheduler) resumeRounds() {
 	s.scheduleRound()
 }
 
-// recordBallot reports whether ballot is the highest under the newest epoch, and
-// if so postpones this host's own round in its favor.
-func (s *scheduler) recordBallot(ballot paxos.Ballot) bool {
+// recordBallot postpones this host's own round if ballot is the highest under the newest epoch.
+func (s *scheduler) recordBallot(ballot paxos.Ballot) {
 	now := s.environment.Now()
 	order := ballot.Compare(s.highestBallot)
 	if order < 0 {
 		if now < s.roundExpiry {
 			s.recordSlowMessage()
 		}
-		return false
+		return
 	}
-	timeout := s.scaleTimeout(roundTimeout) + computeJitterWindow(s.getNewestEpoch())
+	timeout := s.scaleTimeout(roundTimeout)
 	if order > 0 {
 		if s.coordinator.round != nil && !s.coordinator.round.hasTimedOut() {
 			s.countEvent("round_preempted")
 		}
 		s.coordinator.stopRound()
 		s.highestBallot = ballot
-		s.backoffExpiry = now + computeBackoff(timeout, s.pollCount, maxRetryDelay)
+		s.backoffExpiry = now + backoff.Policy{Initial: timeout, Limit: maxRoundDelay}.ComputeDelay(s.pollCount)
 		s.pollCount++
 		s.notices.recordRoundRequest()
 	}
 	s.roundExpiry = now + timeout
 	s.task.Cancel()
 	s.scheduleRound()
-	return true
 }
 
 func (s *scheduler) resetScheduler(isUnchanged bool) {

@@ -59,7 +59,7 @@ func (t *domainTable) endSplit(node hostid.Node) {
 // publishSilentMembers tells the fleet what no epoch can record while the domain's polls keep failing.
 func (r *round) publishSilentMembers() {
 	c := r.coordinator
-	if r.proposal == nil && c.scheduler.pollCount >= stalledAttemptCount && !c.storage.hasFailed {
+	if r.proposal == nil && c.scheduler.pollCount >= stalledPollCount && !c.storage.hasFailed {
 		c.broadcastSilentMembers(r.polled, r.answered)
 	}
 }
@@ -137,6 +137,7 @@ func (s *splitDetector) startSplitPoll(targets []hostid.Node, isSufficient func(
 	s.queries.Start(query.Query[splitPoll]{
 		Targets: targets, Timeout: quorumTimeout, IsSufficient: isSufficient,
 		BuildRequest: func(id uint64, _ time.Duration) any { return splitPoll{id} },
+		Send:         s.selectSender(targets, messaging.KindSplitPoll),
 		HandleAnswer: func(hostid.Node, *splitPoll) (bool, error) { return true, nil },
 		Done:         func(result query.Result) { done(result.Answered) },
 	})

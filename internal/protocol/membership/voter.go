@@ -123,7 +123,10 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 		return
 	}
 	if request.NeedsRelay {
-		v.relayWrites(*request)
+		// The other voters reply through this host.
+		relayed := *request
+		relayed.NeedsRelay = false
+		v.sendToOtherVoters(messaging.KindWriteRequest, relayed)
 	}
 	if v.unprunedCount += len(request.Writes); 2*v.unprunedCount >= len(v.writes) {
 		v.pruneWrites()
@@ -137,16 +140,6 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 	// The barrier also covers the epoch, and any record that made pruneWrites drop a write.
 	v.environment.Log.RaiseBarrier()
 	v.network.Send(from, messaging.KindWriteAcknowledgement, reply)
-}
-
-// relayWrites passes a request on to the other voters, which reply through this host.
-func (v *voter) relayWrites(request writeRequest) {
-	request.NeedsRelay = false
-	for _, voter := range v.getNewestEpoch().Voters {
-		if voter.Node != v.self.Node {
-			v.network.Send(voter.Node, messaging.KindWriteRequest, request)
-		}
-	}
 }
 
 // holdsUndecidedValue reports whether this voter has accepted a successor of the

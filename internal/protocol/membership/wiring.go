@@ -19,10 +19,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 		staleness:  new(staleDetector),
 		admission:  new(admitter),
 		exports:    new(exporter),
-		writer:     new(writeSender),
 		leaver:     new(leaver),
 		health:     new(healthTracker),
-		resumer:    new(resumer),
 		founder:    new(domainFounder),
 		freezer:    new(freezer),
 		poller:     new(poller),
@@ -35,17 +33,15 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 		machineIDs: new(machineIDIndex),
 	}
 	p := &m.process
-	p.isRunning = m.isRunning
+	p.isRunning, p.isSuspected = m.isRunning, m.health.isSuspected
 	m.unreported = &unreportedAddresses{process: p}
 	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports, unreported: m.unreported}
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}
-	*m.admission = admitter{process: p, identity: m.identity, writer: m.writer, domains: m.domains}
-	*m.exports = exporter{process: p, writer: m.writer, identity: m.identity, domains: m.domains, waitList: m.waitList}
-	*m.writer = writeSender{process: p, identity: m.identity, health: m.health}
+	*m.admission = admitter{process: p, identity: m.identity, domains: m.domains}
+	*m.exports = exporter{process: p, identity: m.identity, domains: m.domains, waitList: m.waitList}
 	*m.leaver = leaver{process: p, identity: m.identity, commands: m.commands, reporter: m.reporter, domains: m.domains, freezer: m.freezer, poller: m.poller, exports: m.exports, waitList: m.waitList}
 	*m.health = healthTracker{process: p, domains: m.domains, storage: m.storage}
-	*m.resumer = resumer{process: p, domains: m.domains}
-	*m.founder = domainFounder{process: p, resumer: m.resumer, admission: m.admission, identity: m.identity, poller: m.poller, freezer: m.freezer}
+	*m.founder = domainFounder{process: p, identity: m.identity, poller: m.poller, freezer: m.freezer}
 	*m.freezer = freezer{process: p}
 	*m.poller = poller{process: p, identity: m.identity, storage: m.storage, domains: m.domains}
 	*m.waitList = waitList{process: p}
@@ -62,9 +58,8 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m.founder.foundings = make(map[string]bool)
 	m.poller.queries = query.NewClient[LivenessAnswer](environment, network, messaging.KindLivenessRequest)
 	m.poller.polls = make(map[uint64]*LivenessPoll)
-	m.resumer.task = p.newTask(m.resumer.broadcastResume)
-	m.admission.retry = m.resumer.newRetry(admissionRetryDelay, m.admission.requestAdmission)
-	m.exports.retry = m.resumer.newRetry(exportRetryDelay, m.exports.resendExports)
+	m.admission.retry = m.newRetry(admissionRetryDelay, m.admission.requestAdmission)
+	m.exports.task = m.newTask(m.exports.sendDueExports)
 	m.registerHandlers()
 	m.splitQueries = newSplitQueries(m)
 	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, ReachabilityChanged: m.health.handleReachabilityChange})
@@ -84,21 +79,20 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	}
 	scope := domainScope{&m.process, id}
 	*d.voter = voter{domainScope: scope, identity: m.identity, scheduler: d.scheduler}
-	*d.responder = responder{domainScope: scope, domains: m.domains, identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
+	*d.responder = responder{domainScope: scope, waves: make(map[waveID]*wave), identity: m.identity, voter: d.voter, scheduler: d.scheduler, health: m.health, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
-	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter, storage: m.storage}
+	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter, storage: m.storage, split: d.split}
 	*d.notices = notifier{domainScope: scope, identity: m.identity, scheduler: d.scheduler, health: m.health, split: d.split}
 	*d.hook = hookCaller{domainScope: scope, identity: m.identity, domains: m.domains, storage: m.storage, machineIDs: m.machineIDs}
 	*d.split = splitDetector{domainScope: scope, poller: m.poller, queries: m.splitQueries, storage: m.storage}
-	d.responder.task = m.newTask(d.responder.sendDelayedAnswer)
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases
 	d.scheduler.hookAnswers = make(map[epoch.HookAnswer]time.Duration)
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
-	d.notices.retry = m.resumer.newRetry(noticeRetryDelay, d.notices.sendNotice)
+	d.notices.retry = m.newRetry(noticeRetryDelay, d.notices.sendNotice)
 	d.notices.descriptionTask = m.newTask(d.notices.requestDescription)
 	d.notices.reportTask = m.newTask(d.notices.reportUnreachable)
-	d.notices.countRound = &countRoundRequester{domainScope: scope, identity: m.identity}
+	d.notices.countRound = &countRoundRequester{domainScope: scope, identity: m.identity, notices: d.notices}
 	d.notices.countRound.task = m.newTask(d.notices.countRound.sendRequest)
 	d.notices.declarations = make(map[hostid.ID]time.Duration)
 	d.split.task = m.newTask(d.split.pollVoters)

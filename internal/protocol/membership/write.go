@@ -18,13 +18,6 @@ type pendingWrite struct {
 	spareVoter   spareVoterCheck
 }
 
-// writeSender sends quorum writes to the voters.
-type writeSender struct {
-	*process
-	identity *identityKeeper
-	health   *healthTracker
-}
-
 // recordAcknowledgement reports whether a majority of the voters of newest has
 // stored the write under that epoch. The wait for a spare voter ends when the write is repeated.
 func (w *pendingWrite) recordAcknowledgement(message *writeAcknowledgement, newest *epoch.Epoch) bool {
@@ -44,26 +37,10 @@ func (w *pendingWrite) isForOtherEpoch(newest *epoch.Epoch) bool {
 	return w.header != createHeader(newest)
 }
 
-func (w *writeSender) broadcastWrites(newest *epoch.Epoch, attempts *retry, writes ...quorumWrite) {
-	w.broadcastToVoters(newest, attempts.attemptCount, messaging.KindWriteRequest,
-		writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, IsStalled: attempts.isStalled()})
-}
-
-// sendWrites reaches the voters through one of them. That needs no flood, and
-// spreads the senders' connections over the voters.
-func (w *writeSender) sendWrites(newest *epoch.Epoch, writes []quorumWrite) {
-	w.sendThrough(w.selectRelay(newest, 0), newest, writes)
-}
-
-// selectRelay returns an unsuspected voter other than excluded, or else this host.
-func (w *writeSender) selectRelay(newest *epoch.Epoch, excluded hostid.Node) hostid.Node {
-	candidates := slices.DeleteFunc(listNodes(newest.Voters), func(node hostid.Node) bool { return node == excluded || w.health.isSuspected(node) })
-	if len(candidates) == 0 || slices.Contains(candidates, w.self.Node) {
-		return w.self.Node
+// sendWrites sends the host's writes under newest to the voter relay, which passes them on to the others.
+func (k *identityKeeper) sendWrites(relay hostid.Node, newest *epoch.Epoch, isRepeat bool, writes ...quorumWrite) {
+	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
+		request := writeRequest{Header: createHeader(newest), Sender: k.ID, Writes: batch, NeedsRelay: true}
+		k.sendAttempt([]hostid.Node{relay}, isRepeat, messaging.KindWriteRequest, request)
 	}
-	return candidates[uint64(w.self.Node)%uint64(len(candidates))]
-}
-
-func (w *writeSender) sendThrough(relay hostid.Node, newest *epoch.Epoch, writes []quorumWrite) {
-	w.network.Send(relay, messaging.KindWriteRequest, writeRequest{Header: createHeader(newest), Sender: w.identity.ID, Writes: writes, NeedsRelay: true})
 }

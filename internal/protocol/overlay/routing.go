@@ -261,11 +261,12 @@ func (r *router) selectNextHop(source *link, m *message) *link {
 	if adjacent != nil && adjacent.isUp && (!m.needsRing() || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
 		return adjacent
 	}
+	// Only a relay that the origin has chosen dials: a broken path would turn each flood into a dial from every host.
+	mayDial := source == nil || (m.HopCount == 1 && m.RouteSequence == 0)
 	if l := r.followRoute(source, m); l != nil && l != source {
 		return l
 	}
-	// A relay never dials: a broken path would turn each flood into a dial from every host.
-	if adjacent != nil || source != nil {
+	if adjacent != nil || !mayDial {
 		return adjacent
 	}
 	return r.direct.dialDirectLink(target)

@@ -41,6 +41,8 @@ type Query[Answer any] struct {
 	// BuildRequest returns the body of one attempt. Each answer must repeat id, and may
 	// be delayed by a random time up to spread.
 	BuildRequest func(id uint64, spread time.Duration) any
+	// Send, if not nil, delivers each attempt instead of a flood.
+	Send func(pending []hostid.Node, isRepeat bool, request any)
 	// HandleAnswer receives a host's answers until it has accepted one. A host
 	// without an accepted answer is asked again.
 	HandleAnswer func(from hostid.Node, answer *Answer) (isAccepted bool, err error)
@@ -164,6 +166,8 @@ func (e *execution[Answer]) sendAttempt() {
 
 func (e *execution[Answer]) sendToPending(request any, isFirst bool) {
 	switch c := e.client; {
+	case e.Send != nil:
+		e.Send(slices.Sorted(maps.Keys(e.pending)), !isFirst, request)
 	case e.IsBroadcast && (isFirst || len(e.Targets) == 0):
 		c.network.Broadcast(messaging.Fleet, c.requestKind, request)
 	case isFirst && len(e.pending) == 1:

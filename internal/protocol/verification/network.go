@@ -58,6 +58,11 @@ func (n *HeldNetwork) Send(to hostid.Node, kind messaging.Kind, body any) {
 	n.sendOrHold(body, func(body any) { n.Network.Send(to, kind, body) })
 }
 
+// SendThroughRelay implements messaging.Network.
+func (n *HeldNetwork) SendThroughRelay(relay, to hostid.Node, kind messaging.Kind, body any) {
+	n.sendOrHold(body, func(body any) { n.Network.SendThroughRelay(relay, to, kind, body) })
+}
+
 // Multicast implements messaging.Network.
 func (n *HeldNetwork) Multicast(scope messaging.Scope, to []hostid.Node, kind messaging.Kind, body any) {
 	to = slices.Clone(to)

@@ -181,7 +181,16 @@ func (h *idealHost) ListUnreachable() []hostid.Node {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(h.unreachable))), func(node hostid.Node) bool { return !h.IsUnreachable(node) })
 }
 
-func (h *idealHost) Neighbors() []messaging.Peer { return []messaging.Peer{h.site.hosts[0].peer} }
+// Neighbors arranges the connected hosts of the site as a star.
+func (h *idealHost) Neighbors() (peers []messaging.Peer) {
+	if center := h.site.hosts[0]; center != h {
+		return []messaging.Peer{center.peer}
+	}
+	for _, host := range h.site.hosts[1:] {
+		peers = append(peers, host.peer)
+	}
+	return peers
+}
 
 // DrawFloodDelay returns 0, because the ideal network has no capacity limit.
 func (h *idealHost) DrawFloodDelay() time.Duration { return 0 }

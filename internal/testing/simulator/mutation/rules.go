@@ -34,7 +34,7 @@ var Mutations = []Mutation{
 	removeRule("write-to-minority",
 		Edit{"protocol/membership/write.go", "newest.Voters.IsMajority(w.acknowledged)", "true"}),
 	removeRule("cancel-export",
-		Edit{"protocol/membership/export.go", "resendExports() {", "resendExports() { if e.retry.attemptCount > 0 { e.dropExports(); return };"}),
+		Edit{"protocol/membership/export.go", "e.relayIndex++", "if len(e.pending[0].attempts) > 2 { e.dropExports(); return }; e.relayIndex++"}),
 	removeRule("readopt-export",
 		returnEarly("protocol/ownership/rules.go", "removeExported(candidates *block.Set, version ring.Version)", "")),
 	removeRule("count-across-epochs",

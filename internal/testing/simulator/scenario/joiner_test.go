@@ -219,6 +219,9 @@ func TestJoinerLeavesNothingInTheDomainThatItHasAbandoned(t *testing.T) {
 		var founder *host
 		joiner := s.AddHost("b")
 		s.InterceptMessage = func(message *simulator.Message) {
+			if founder == nil && message.Type == "answerBatch" {
+				return // The joiner answers the founder directly.
+			}
 			if founder == nil && message.Type == "answer" && message.From != message.To {
 				if message.From != joiner {
 					return // The founder borrows no voter.

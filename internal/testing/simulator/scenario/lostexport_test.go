@@ -19,7 +19,7 @@ func TestDonorThatHasLostAnExportNeverServes(t *testing.T) {
 		droppedTypes []string
 	}{
 		"no quorum": {3, true, time.Minute, []string{"writeAcknowledgement"}},
-		"idle site": {4, false, settleTime, []string{"writeAcknowledgement", "answer"}},
+		"idle site": {4, false, settleTime, []string{"writeAcknowledgement", "answer", "answerBatch"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, simulator.Options{}, func(s *script) {

@@ -56,9 +56,13 @@ func TestNonVoterRepeatsTheRecordsOfALostAnswer(t *testing.T) {
 	runWithTransferDriver(t, largeSiteSize, 0, func(d *transferDriver) {
 		chain, operator, span := d.hideGrants(2)
 		chain[0].CutPower()
-		lostEpoch, lostCount := getEpochNumber(operator), 0
+		lostEpoch, lostCount := uint32(0), 0
 		d.shouldDrop = func(message *simulator.Message) bool {
-			if message.Type != "answer" || message.From != chain[1] || getEpochNumber(message.To) > lostEpoch {
+			if !isAnswer(message) || message.From != chain[1] {
+				return false
+			}
+			lostEpoch = cmp.Or(lostEpoch, getEpochNumber(message.To))
+			if getEpochNumber(message.To) > lostEpoch {
 				return false
 			}
 			lostCount++
@@ -86,4 +90,9 @@ func TestRestartedNonVoterReportsAGrantThatWasPassedOn(t *testing.T) {
 		d.waitForTakeover(operator, chain[0].ID())
 		d.Equal(chain[2].ID(), operator.Node.Replica.Ring().Lookup(span.First).Owner)
 	})
+}
+
+// isAnswer reports whether message answers a poll, directly or through a wave.
+func isAnswer(message *simulator.Message) bool {
+	return message.Type == "answer" || message.Type == "answerBatch"
 }

@@ -107,13 +107,15 @@ func TestAnswerInAGapBringsTheWholeRing(t *testing.T) {
 	runWithPermanentGap(t, func(d *transferDriver, members []*host, _ hostid.ID) {
 		kinds := make(map[messaging.Kind]bool)
 		d.shouldDrop = func(message *simulator.Message) bool {
-			if message.Type == "answer" && message.From == members[0] {
+			if isAnswer(message) && message.From == members[0] {
 				kinds[message.Kind] = true
 			}
 			return false
 		}
+		countBefore := members[0].Counters["membership.poll_answered_without_ring"]
 		d.reclaimHost(members[0], members[1])
-		d.Equal(map[messaging.Kind]bool{messaging.KindAnswer: true}, kinds)
+		d.True(kinds[messaging.KindRingAnswerBatch])
+		d.Equal(countBefore, members[0].Counters["membership.poll_answered_without_ring"])
 	})
 }
 

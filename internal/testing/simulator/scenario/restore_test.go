@@ -72,7 +72,7 @@ func TestLostExportExpiresInAnIdleSite(t *testing.T) {
 		restored, span := d.a[0], selectSpan(d.a[0], 0)
 		image := restored.Disk.CopyImage()
 		d.shouldDrop = func(message *simulator.Message) bool {
-			return message.Type == "writeAcknowledgement" || message.Type == "answer"
+			return message.Type == "writeAcknowledgement" || isAnswer(message)
 		}
 		d.True(d.transferSpan(restored, d.b[0], span))
 		d.RunFor(100 * time.Millisecond)

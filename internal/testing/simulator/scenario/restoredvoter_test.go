@@ -94,7 +94,7 @@ func TestPollWithARebootedVoterWaitsForASlowSpareVoter(t *testing.T) {
 		d.InterceptMessage = func(message *simulator.Message) {
 			if message.From != slow {
 				d.filterMessage(message)
-			} else if message.Type == "answer" || message.Type == "acceptance" {
+			} else if isAnswer(message) || message.Type == "acceptance" {
 				d.AfterFunc(300*time.Millisecond, message.Deliver)
 			}
 		}

@@ -25,7 +25,8 @@ func (t *messageTrap) matchesMessage(message *simulator.Message) bool {
 // actions happen inside it. The messages then arrive late or never.
 func (r *run) trapMessages() {
 	trap := &messageTrap{messageType: drawChoice(r.Random,
-		"poll", "answer", "proposal", "acceptance", "writeRequest", "writeAcknowledgement", "result", "livenessRequest", "release", "recoveryAnswer", "initProposal")}
+		"poll", "answer", "answerBatch",
+		"proposal", "acceptance", "writeRequest", "writeAcknowledgement", "result", "livenessRequest", "release", "recoveryAnswer", "initProposal")}
 	switch r.Random.IntN(3) {
 	case 0:
 		trap.senders = r.drawGroup()
