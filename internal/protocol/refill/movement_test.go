@@ -208,10 +208,13 @@ func TestReturnsNeedNoDial(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/19", 30)
 	scatterClaims(cluster, cluster.Hosts, cluster.Hosts)
 	cluster.RunFor(node.DefaultReuseDelay - time.Second)
-	dialCount := cluster.Network.Sent.Dials
+	// The coordinator of a round dials the other voters.
+	coordinator := cluster.FindHost(cluster.Hosts[0].Node.Replica.Epochs()[0].Voters[0].Node)
+	countDials := func() uint64 { return cluster.Network.Sent.Dials - coordinator.Machine.Sent.Dials }
+	dialCount := countDials()
 	refilltest.RequireQuiescence(t, cluster)
 	require.Greater(t, cluster.SumCounters()["refill.fragments_returned"], uint64(700))
-	require.Less(t, int(cluster.Network.Sent.Dials-dialCount), len(cluster.Hosts))
+	require.Less(t, int(countDials()-dialCount), len(cluster.Hosts))
 }
 
 func TestNoFragmentIsReturnedAcrossACut(t *testing.T) {
