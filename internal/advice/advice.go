@@ -63,6 +63,7 @@ var nextSteps = map[Cause]string{
 	CausePortMapping:        "retry, or see `ringlet status` on that address's host",
 	CauseOwnerSilent:        "retry once that host is reachable; `ringlet status` says whether it or its site is cut off",
 	CauseSuspended:          "see `ringlet status`",
+	CausePoolExhausted:      "release addresses, add a CIDR with `ringlet pool add`, or see `ringlet pool list` for space on unreachable hosts",
 	CauseNoDonor:            "release addresses, run `ringlet block add CIDR` if the block is full, or see `ringlet status` for space on unreachable hosts",
 	CauseNoCluster:          "check that a --join seed of the cluster is reachable, or run `ringlet init` once to found a new cluster",
 	CauseJoinOverlap:        "change the host's network, or run `ringlet reserve CIDR` for it on a member",

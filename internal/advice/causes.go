@@ -37,6 +37,7 @@ const (
 	CausePortMapping        Cause = "port_mapping"
 	CauseOwnerSilent        Cause = "owner_silent"
 	CauseSuspended          Cause = "suspended"
+	CausePoolExhausted      Cause = "pool_exhausted"
 	CauseNoDonor            Cause = "no_donor"
 	CauseNoCluster          Cause = "no_cluster"
 	CauseJoinOverlap        Cause = "join_overlap"

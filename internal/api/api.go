@@ -77,6 +77,8 @@ type AllocationRequest struct {
 	Address *netip.Addr `json:"address,omitempty"`
 	// IPv6Address selects a specific address too. With Address, both must be those of one allocation.
 	IPv6Address *netip.Addr `json:"ipv6_address,omitempty"`
+	// Pool, if not empty, is the pool that the address must be from. Otherwise it is outside all pools.
+	Pool string `json:"pool,omitempty"`
 	// IsConfigured states that the ID's container already has Address on its interface.
 	IsConfigured bool `json:"configured,omitempty"`
 	// IsImported lets garbage collection release the allocation once its container is gone.
@@ -120,6 +122,8 @@ type Allocation struct {
 	Address      netip.Addr `json:"address"`
 	PrefixLength int        `json:"prefix_length"`
 	Gateway      netip.Addr `json:"gateway"`
+	// Pool is the one that the request has named, if any.
+	Pool string `json:"pool,omitempty"`
 	// The IPv6 fields are set once the cluster has an IPv6 prefix.
 	IPv6Address      netip.Addr `json:"ipv6_address,omitzero"`
 	IPv6PrefixLength int        `json:"ipv6_prefix_length,omitempty"`

@@ -9,6 +9,7 @@ type Plan struct {
 	Blocks       []Block       `json:"blocks"`
 	IPv6Prefix   netip.Prefix  `json:"ipv6_prefix,omitzero"`
 	Reservations []Reservation `json:"reservations"`
+	Pools        []Pool        `json:"pools"`
 }
 
 // Block is one IPv4 block of the cluster.

@@ -18,6 +18,7 @@ type Status struct {
 	CIDR      netip.Prefix `json:"cidr"`
 	// AddedCIDRs lists the blocks after CIDR, and then the IPv6 prefix.
 	AddedCIDRs      []netip.Prefix    `json:"added_cidrs,omitempty"`
+	Pools           []PoolStatus      `json:"pools,omitempty"`
 	Version         string            `json:"version"`
 	ClusterVersion  int               `json:"cluster_version"`
 	RingDigest      string            `json:"ring_digest"`

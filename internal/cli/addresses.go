@@ -15,7 +15,7 @@ import (
 )
 
 func (app *application) newAllocateCommand() *cobra.Command {
-	var addressText string
+	var addressText, pool string
 	command := &cobra.Command{
 		Use: "allocate ID", Short: "Give ID an address and print it; repeating returns the same address",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
@@ -26,7 +26,7 @@ func (app *application) newAllocateCommand() *cobra.Command {
 					return err
 				}
 			}
-			allocation, err := app.newClient().Allocate(command.Context(), arguments[0], requested)
+			allocation, err := app.newClient().AllocateFromPool(command.Context(), arguments[0], pool, requested)
 			if err != nil {
 				return err
 			}
@@ -34,6 +34,7 @@ func (app *application) newAllocateCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&addressText, "address", "", "claim this `IP`, from whichever host owns it")
+	command.Flags().StringVar(&pool, "pool", "", "allocate from the pool `NAME` (default: outside all pools)")
 	return command
 }
 

@@ -33,7 +33,7 @@ func (app *application) newPlanCommands() []*cobra.Command {
 	reserve.MarkFlagsMutuallyExclusive("static", "shared")
 	unreserve := app.newPlanChangeCommand("unreserve CIDR", "End a reservation", printReservations,
 		func(prefix netip.Prefix) (api.PlanChange, error) { return api.PlanChange{Unreserved: prefix}, nil })
-	return []*cobra.Command{blockCommand, reserve, unreserve, newQueryCommand(app, "reservations", "List the reservations", api.PlanPath, printReservations)}
+	return []*cobra.Command{blockCommand, app.newPoolCommand(), reserve, unreserve, newQueryCommand(app, "reservations", "List the reservations", api.PlanPath, printReservations)}
 }
 
 func (app *application) newBlockAddCommand() *cobra.Command {

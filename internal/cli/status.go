@@ -31,6 +31,7 @@ func printOverview(text *printer, overview api.Overview) {
 			formatQuantity(overview.MemberCount, "host"), formatQuantity(overview.NeighborCount, "connected peer")))
 		text.printRow("  Ring", fmt.Sprintf("%s in %s, digest %s", block.JoinPrefixes(overview.ListCIDRs()), formatQuantity(overview.RangeCount, "range"), overview.RingDigest))
 		printSites(text, overview.Sites)
+		printPoolStatus(text, overview.Pools)
 	}
 	printSection(text, "CONFLICTS", overview.Conflicts, func(conflict api.Conflict) {
 		text.printLinef("  %s: %s", conflict.Addresses, conflict.Message)

@@ -60,6 +60,10 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
 	allocation.PodUID = body.PodUID
 	allocation.Kind = container.SelectAPIKind(id, body.IsImported)
+	allocation.Pool, err = block.ParsePoolName(body.Pool)
+	if err != nil {
+		return reply, api.NewError(api.InvalidRequest, "%v", err)
+	}
 	if remote, isRemote := caller.(server.Caller); isRemote {
 		allocation.AwaitDelivery = remote.AwaitDelivery
 	}

@@ -45,6 +45,9 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.ImportFinishPath:   newOperationHandler(d, (*instance).finishImport),
 		api.ClusterVersionPath: newOperationHandler(d, (*instance).serveClusterVersion),
 		api.PlanChangePath:     newOperationHandler(d, (*instance).changePlan),
+		api.PoolAddPath:        newOperationHandler(d, (*instance).addPool),
+		api.PoolRemovePath:     newOperationHandler(d, (*instance).removePool),
+		api.PoolUsagePath:      newOperationHandler(d, (*instance).measurePools),
 		api.KeysReloadPath:     d.serveKeyReload,
 	} {
 		localServer.AddRoute(fasthttp.MethodPost, path, handler)

@@ -92,6 +92,20 @@ groups:
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the space of site {{ $labels.ringlet_site }} is free."
           runbook_url: file:///usr/share/doc/ringlet/docs/runbook.md#full-block
+      - alert: RingletPoolLowOnSpace
+        expr: max by (ringlet_pool) (ringlet_pool_reachable_free_addresses / ringlet_pool_addresses) < 0.1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of pool {{ $labels.ringlet_pool }} is free."
+          runbook_url: file:///usr/share/doc/ringlet/docs/runbook.md#full-pool
+      - alert: RingletPoolChangeUnfinished
+        expr: quantile by (ringlet_pool) (0.5, ringlet_pool_changing) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A CIDR of pool {{ $labels.ringlet_pool }} is pending or draining, so no request gets its addresses."
+          runbook_url: file:///usr/share/doc/ringlet/docs/runbook.md#full-pool
       # 80% of a table of 32,768 routes. Adapt it to your smallest router.
       - alert: RingletManyRoutes
         expr: sum(ringlet_owned_cidrs) > 26000

@@ -110,3 +110,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="RingletSiteUnreachable",ringlet_site="a"}', value: 1}
           - {labels: '{alertname="RingletSiteLowOnSpace",ringlet_site="a"}', value: 1}
+  - name: only the pools that need the operator raise alerts
+    interval: 1m
+    input_series:
+      - {series: 'ringlet_pool_addresses{ringlet_pool="full",instance="a-1"}', values: '256+0x130'}
+      - {series: 'ringlet_pool_reachable_free_addresses{ringlet_pool="full",instance="a-1"}', values: '20+0x130'}
+      - {series: 'ringlet_pool_addresses{ringlet_pool="split",instance="a-1"}', values: '256+0x130'}
+      - {series: 'ringlet_pool_addresses{ringlet_pool="split",instance="b-1"}', values: '256+0x130'}
+      - {series: 'ringlet_pool_reachable_free_addresses{ringlet_pool="split",instance="a-1"}', values: '100+0x130'}
+      - {series: 'ringlet_pool_reachable_free_addresses{ringlet_pool="split",instance="b-1"}', values: '2+0x130'}
+      - {series: 'ringlet_pool_changing{ringlet_pool="pending",instance="a-1"}', values: '1+0x130'}
+    promql_expr_test:
+      - expr: count by (alertname, ringlet_pool) (ALERTS{alertstate="firing"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="RingletPoolLowOnSpace",ringlet_pool="full"}', value: 1}
+          - {labels: '{alertname="RingletPoolChangeUnfinished",ringlet_pool="pending"}', value: 1}

@@ -38,7 +38,12 @@ func New(runtimeDirectory string) *Client {
 
 // Allocate assigns requested to id, or any address if requested is zero.
 func (c *Client) Allocate(ctx context.Context, id string, requested netip.Addr) (api.Allocation, error) {
-	var body api.AllocationRequest
+	return c.AllocateFromPool(ctx, id, "", requested)
+}
+
+// AllocateFromPool is Allocate for an address of pool.
+func (c *Client) AllocateFromPool(ctx context.Context, id, pool string, requested netip.Addr) (api.Allocation, error) {
+	body := api.AllocationRequest{Pool: pool}
 	if requested.IsValid() {
 		body.Address = &requested
 	}

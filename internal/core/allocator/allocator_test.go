@@ -145,7 +145,7 @@ func TestRevokedAddressStaysHeldAndIsNeverFreed(t *testing.T) {
 func TestWatchFiresOnce(t *testing.T) {
 	f := newFixture(t, block.NewSpan(10, 14))
 	callCount := 0
-	f.WatchFreeCount(3, 4, func() { callCount++ })
+	f.ViewPool(block.DefaultPool).WatchFreeCount(3, 4, func() { callCount++ })
 	for index, expected := range []int{0, 1, 1} {
 		f.allocateOffset(t, fmt.Sprint(index))
 		require.Equal(t, expected, callCount)

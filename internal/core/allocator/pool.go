@@ -148,6 +148,19 @@ func (a *Allocator) CollectPoolAllocations(name string) *block.Set {
 	return &offsets
 }
 
+// HasPoolAllocation reports whether CollectPoolAllocations would return an address.
+func (a *Allocator) HasPoolAllocation(name string) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	pool := a.getPool(name)
+	if pool == nil {
+		return false
+	}
+	return slices.ContainsFunc(pool.index.CopyMembers(a.holds.GetHeld(hold.Allocated)).ToArray(), func(offset block.Offset) bool {
+		return a.byOffset[offset].Pool == name
+	})
+}
+
 // PoolView is the allocator as far as it concerns the addresses of one pool. It is empty while the plan lacks the pool.
 type PoolView struct {
 	allocator *Allocator
@@ -156,9 +169,6 @@ type PoolView struct {
 
 // ViewPool returns the view of the pool with name, which may be block.DefaultPool.
 func (a *Allocator) ViewPool(name string) PoolView { return PoolView{a, name} }
-
-// Name returns the argument of ViewPool.
-func (v PoolView) Name() string { return v.name }
 
 // Size returns the number of the pool's addresses in the whole cluster, reserved ones included.
 func (v PoolView) Size() (size uint32) {
@@ -210,11 +220,6 @@ func (v PoolView) WatchFreeCount(minFree, maxFree int, callback func()) {
 		pool.watch = watch{minFree, maxFree, callback}
 		a.checkWatches()
 	}
-}
-
-// WatchFreeCount is PoolView.WatchFreeCount for block.DefaultPool.
-func (a *Allocator) WatchFreeCount(minFree, maxFree int, callback func()) {
-	a.ViewPool(block.DefaultPool).WatchFreeCount(minFree, maxFree, callback)
 }
 
 type watch struct {

@@ -151,11 +151,14 @@ func (p *Plan) CollectChangingOffsets() *Set {
 	return &offsets
 }
 
-// ListPoolPrefixes returns the CIDRs of the ranges of pool, each followed by those of its IPv6 addresses.
-func (p *Plan) ListPoolPrefixes(pool *Pool) (prefixes []netip.Prefix) {
-	for _, listed := range pool.Ranges {
-		span, _ := p.ToSpan(listed.Prefix)
-		prefixes = append(prefixes, p.ToPrefixes(span)...)
+// ListUnmasqueradedPrefixes returns the CIDRs of both families whose containers keep their source address.
+func (p *Plan) ListUnmasqueradedPrefixes() (prefixes []netip.Prefix) {
+	for _, pool := range p.Pools {
+		for _, listed := range pool.Ranges {
+			if span, _ := p.ToSpan(listed.Prefix); !pool.Masquerades && listed.State != RangePending {
+				prefixes = append(prefixes, p.ToPrefixes(span)...)
+			}
+		}
 	}
 	return prefixes
 }

@@ -66,6 +66,7 @@ const (
 	KindSpaceTotals      Kind = 0x4d
 	KindOrder            Kind = 0x4e
 	KindOrderResult      Kind = 0x4f
+	KindPoolMessage      Kind = 0x50
 )
 
 // Package claims.

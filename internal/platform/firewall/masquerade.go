@@ -21,14 +21,16 @@ const (
 	metaKeyOutputKind expr.MetaKey = 27
 )
 
-// Foreign holds the parts of the blocks that belong to other machines, or to the host.
+// Foreign holds the parts of the blocks that belong to other machines or to the host, and those that are not masqueraded.
 type Foreign struct {
 	// Unrouted holds the excluded and the reserved prefixes. A container may have had an address before its reservation.
 	Unrouted, Excluded []netip.Prefix
+	// Unmasqueraded holds the prefixes of the containers that keep their source address.
+	Unmasqueraded []netip.Prefix
 }
 
 // buildChains returns the table for blocks. Only a connection's first packet traverses it.
-func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet, hasOutputKind bool) []*chain {
+func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded, unmasqueraded addressSet, hasOutputKind bool) []*chain {
 	// The first translation of a connection is final. So "egress" runs after the
 	// operator's own rules, and "internal" before the rules of the standard
 	// plugins' ipMasq, which exempt only a container's own block.
@@ -40,6 +42,7 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded addressSet
 	// Random ports keep simultaneous connections of different containers from choosing the same one.
 	masquerade := &expr.Masq{FullyRandom: true}
 	f.addSetRule(egress, f.sourceOffset, excluded, returnVerdict)
+	f.addSetRule(egress, f.sourceOffset, unmasqueraded, returnVerdict)
 	// Only a packet of the host's own processes has a socket's owner.
 	f.addSetRule(egress, f.sourceOffset, unrouted, &expr.Meta{Key: expr.MetaKeySKUID, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{255, 255, 255, 255}}, returnVerdict)
 	f.addSetRule(translate, f.destinationOffset, excluded, masquerade)
@@ -111,7 +114,9 @@ func (f Firewall) installMasquerade(blocks []netip.Prefix, foreign Foreign, hasO
 		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
 		if len(selected) > 0 {
 			unrouted, excluded := ipFamily.newAddressSet("unrouted", foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
-			if err := f.ensureTable(table, ipFamily.buildChains(selected, unrouted, excluded, hasOutputKind), unrouted, excluded); err != nil {
+			unmasqueraded := ipFamily.newAddressSet("unmasqueraded", foreign.Unmasqueraded)
+			chains := ipFamily.buildChains(selected, unrouted, excluded, unmasqueraded, hasOutputKind)
+			if err := f.ensureTable(table, chains, unrouted, excluded, unmasqueraded); err != nil {
 				return err
 			}
 		} else {

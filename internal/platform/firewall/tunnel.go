@@ -31,6 +31,8 @@ type Tunnel struct {
 	HostRouteMark uint32
 	// Masquerades means that a container's connection to another host's own address needs no tunnel.
 	Masquerades bool
+	// Unmasqueraded holds the sources for which Masquerades is false.
+	Unmasqueraded []netip.Prefix
 	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
 }
@@ -181,6 +183,9 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 	isPublished := compareMasked(loadStatus, encodeWord(destinationNATStatus), expr.CmpOpNeq, encodeWord(0))
 	hostRoute.addRule(slices.Concat(matchDirection(replyDirection), isPublished), returnVerdict)
 	if tunnel.Masquerades {
+		for _, prefix := range f.selectPrefixes(tunnel.Unmasqueraded) {
+			hostRoute.addRule(slices.Concat(f.compareAddress(f.sourceOffset, expr.CmpOpEq, prefix), setMark), returnVerdict)
+		}
 		hostRoute.addRule(matchDirection(originalDirection), returnVerdict)
 	}
 	hostRoute.addRule(setMark)

@@ -34,6 +34,7 @@ type confirmer struct {
 	Confirmation
 	auditor       *Auditor
 	span          block.Span
+	heldPool      *string
 	answered      paxos.NodeSet
 	answeredSites map[string]bool
 	attemptCount  int
@@ -43,7 +44,16 @@ type confirmer struct {
 // ConfirmPlan exchanges the address plan with the voters of every domain, and with the
 // owners of span, which may be empty. It calls done once.
 func (a *Auditor) ConfirmPlan(span block.Span, done func(*Confirmation)) {
-	c := &confirmer{auditor: a, span: span, answered: paxos.NodeSet{}, answeredSites: map[string]bool{}, done: done}
+	a.startConfirmer(span, nil, done)
+}
+
+// ConfirmPool is ConfirmPlan, but reports only the allocations that were requested from heldPool.
+func (a *Auditor) ConfirmPool(span block.Span, heldPool string, done func(*Confirmation)) {
+	a.startConfirmer(span, &heldPool, done)
+}
+
+func (a *Auditor) startConfirmer(span block.Span, heldPool *string, done func(*Confirmation)) {
+	c := &confirmer{auditor: a, span: span, heldPool: heldPool, answered: paxos.NodeSet{}, answeredSites: map[string]bool{}, done: done}
 	c.UnconfirmedOffsets.AddSpan(span)
 	c.startAttempt()
 }
@@ -51,13 +61,7 @@ func (a *Auditor) ConfirmPlan(span block.Span, done func(*Confirmation)) {
 // listTargets returns the hosts whose answers would complete the confirmation.
 func (c *confirmer) listTargets() hostSet {
 	a, targets := c.auditor, hostSet{}
-	for span := range c.UnconfirmedOffsets.Spans() {
-		for record := range a.state.Ring().Ranges(span) {
-			if !record.Owner.IsPool() {
-				targets[record.Owner.Node] = view.DescribeHost(a.state, record.Owner)
-			}
-		}
-	}
+	a.addOwners(targets, &c.UnconfirmedOffsets)
 	for _, newest := range c.listUnconfirmedDomains() {
 		for _, id := range slices.Concat(newest.Voters, listBorrowingMembers(newest)) {
 			if !c.answered[id.Node] {
@@ -68,10 +72,20 @@ func (c *confirmer) listTargets() hostSet {
 	return targets
 }
 
+func (a *Auditor) addOwners(targets hostSet, offsets *block.Set) {
+	for span := range offsets.Spans() {
+		for record := range a.state.Ring().Ranges(span) {
+			if !record.Owner.IsPool() {
+				targets[record.Owner.Node] = view.DescribeHost(a.state, record.Owner)
+			}
+		}
+	}
+}
+
 func (c *confirmer) startAttempt() {
 	c.attemptCount++
 	c.auditor.startPoll(poll{
-		request: pollRequest{NeedsSets: !c.span.IsEmpty(), HeldSpan: c.span}, targets: c.listTargets(),
+		request: pollRequest{NeedsSets: !c.span.IsEmpty(), HeldSpan: c.span, HeldPool: c.heldPool}, targets: c.listTargets(),
 		receive: c.addReport, isSufficient: func(paxos.NodeSet) bool { return c.isConfirmed() }, done: c.finishAttempt,
 	})
 }

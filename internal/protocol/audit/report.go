@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/query"
+	"ringlet/internal/protocol/view"
 )
 
 // Limits on what a peer may ask.
@@ -47,6 +48,9 @@ type pollRequest struct {
 	// SnapshotID, if not 0, names a snapshot of the ring. The host takes it, or compares it with Bounds if that is set.
 	SnapshotID uint64      `cbor:"32,keyasint,omitempty"`
 	Bounds     *ringBounds `cbor:"33,keyasint,omitempty"`
+	// HeldPool, if not nil, limits report.Held and the allocations of HeldSpan to those that were requested from that pool.
+	HeldPool   *string `cbor:"70,keyasint,omitempty"`
+	NeedsPools bool    `cbor:"71,keyasint,omitempty"`
 	// Probe is a step of a connectivity check.
 	Probe     *ProbeRequest `cbor:"50,keyasint,omitempty"`
 	NeedsKeys bool          `cbor:"60,keyasint,omitempty"`
@@ -95,6 +99,8 @@ type report struct {
 	RouteProblems []string `cbor:"51,keyasint,omitempty"`
 	// KeyFingerprints answers NeedsKeys, unless the daemon is too old.
 	KeyFingerprints []string `cbor:"60,keyasint,omitempty"`
+	// Pools answers NeedsPools.
+	Pools map[string]api.PoolCounts `cbor:"71,keyasint,omitempty"`
 
 	// held and claimed are the decoded bitmaps.
 	held, claimed block.Set
@@ -177,7 +183,13 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	if request.NeedsSets {
 		claimed := space.Owned.Copy()
 		claimed.Or(&space.Held.Bitmap)
+		if request.HeldPool != nil {
+			space.Held = a.local.CollectPoolAllocations(*request.HeldPool)
+		}
 		answer.Held, answer.Claimed = encodeSet(space.Held), encodeSet(claimed)
+	}
+	if request.NeedsPools {
+		answer.Pools = view.CountPools(a.local)
 	}
 	if request.NeedsHashes {
 		answer.Hashes = hashSegments(a.state.Ring())

@@ -199,8 +199,8 @@ func (c *planChange) confirmChange(revisionErr error) {
 	})
 }
 
-func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
-	state := c.node.Replica
+func (r *Runner) checkConfirmation(confirmation *audit.Confirmation) error {
+	state := r.node.Replica
 	var missing string
 	switch {
 	case !confirmation.UnconfirmedOffsets.IsEmpty():
@@ -209,13 +209,13 @@ func (c *planChange) checkConfirmation(confirmation *audit.Confirmation) error {
 			confirmation.UnconfirmedOffsets.Count(), view.DescribeHost(state, state.Ring().Lookup(first).Owner), state.Plan().ToAddress(first))
 	case len(confirmation.UnconfirmedSites) > 0:
 		missing = "it may not last, because no host or no majority of the voters of these sites has confirmed it: " + formatList("%q", confirmation.UnconfirmedSites)
-	case state.Plan().Domain != 0 && c.node.Replica.FindDecidingEpoch() == nil:
-		return c.refuseCommand(advice.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
+	case state.Plan().Domain != 0 && r.node.Replica.FindDecidingEpoch() == nil:
+		return r.refuseCommand(advice.CauseRecoveryUnfinished, "this host's address plan has the change, but it may not last, because the site that decided it is closed; "+
 			"repeat the command once that site is recovered")
 	default:
 		return nil
 	}
-	return c.refuseCommand(advice.CausePlanUnconfirmed, "this host's address plan has the change, but %s; repeat the command once they are reachable or reclaimed", missing)
+	return r.refuseCommand(advice.CausePlanUnconfirmed, "this host's address plan has the change, but %s; repeat the command once they are reachable or reclaimed", missing)
 }
 
 func (c *planChange) finishChange(err error) {

@@ -27,6 +27,8 @@ type balancer struct {
 	matchmaker *matchmaker
 	task       *env.Task
 	isActive   bool
+	// pool is nil for the default pool.
+	pool *poolRole
 	// busyUntil is when the order in flight, if any, times out.
 	busyUntil time.Duration
 }
@@ -47,6 +49,10 @@ func (b *balancer) scheduleRun() {
 func (b *balancer) rebalanceSpace() {
 	if b.host.Now() < b.busyUntil {
 		b.scheduleRun()
+		return
+	}
+	if b.pool != nil {
+		b.rebalancePool()
 		return
 	}
 	sites := b.exchange.buildSiteTotals()

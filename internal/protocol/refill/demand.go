@@ -79,6 +79,8 @@ type demand struct {
 	host   *transfer.Host
 	sender *transfer.Sender
 	budget *retryBudget
+	// pool is nil for the default pool.
+	pool *poolRole
 	// sites are the last totals that a matchmaker has sent.
 	sites        siteTotals
 	rates        startRates
@@ -93,7 +95,10 @@ type demand struct {
 
 // sampleRate samples the start rate, and returns the count of free addresses that are neither pinned nor deferred.
 func (d *demand) sampleRate() int {
-	counts, now := d.host.Allocator.Counts(), d.host.Now()
+	counts, now := d.host.ViewSpace().Counts(), d.host.Now()
+	if d.pool != nil && counts.Created > d.createdCount {
+		d.pool.usedAt = now
+	}
 	d.updateBacklog(now, int(counts.Created-d.createdCount))
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
 	d.createdCount, d.deferredCount, d.observedAt = counts.Created, counts.Deferred, now
@@ -119,7 +124,7 @@ func (d *demand) updateBacklog(now time.Duration, createdCount int) {
 // totals it assumes that the block is three quarters full.
 func (d *demand) estimateMeanFree() float64 {
 	if len(d.sites) == 0 {
-		return float64(d.host.State.Plan().Size()) / float64(d.host.CountMembers()) / 4
+		return float64(d.host.ViewSpace().Size()) / float64(d.host.CountMembers()) / 4
 	}
 	own := d.sites.findInventory(d.host.Member.Self().Domain).computeMeanFree()
 	// A site without space still needs reserves if the others have plenty.
@@ -129,6 +134,9 @@ func (d *demand) estimateMeanFree() float64 {
 // computeLowWatermark returns the free count below which the host asks for space.
 // Each term is bounded by the site's mean, so that no host starves its peers.
 func (d *demand) computeLowWatermark() int {
+	if !d.usesPool() {
+		return 0
+	}
 	mean, rates := d.estimateMeanFree(), d.rates
 	// With under two free addresses per host, an idle host's reserve would only move them around.
 	reserve := min(max(mean/6, 1), mean/2, maxReserve)
@@ -168,7 +176,7 @@ func (d *demand) countWithheld(freeCount int) int {
 // host that asks for much more than the mean starves its peers.
 func (d *demand) computeExtraCount() int {
 	mean := int(d.estimateMeanFree())
-	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.State.Plan().Size()/256), maxReserve))
+	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.ViewSpace().Size()/256), maxReserve))
 	// Past starts are highest when a burst ends, so they lift a host only to the mean.
 	recentCount := min(d.rates.countRecent(), mean-d.computeLowWatermark())
 	burstCount := min(max(d.rates.predictCount(burstLeadTime), recentCount), 2*mean)
@@ -185,7 +193,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		}
 	}
 	lowWatermark, queuedCount := d.computeLowWatermark(), max(waiterCount, d.backlogCount)
-	counts, leadTime := d.host.Allocator.Counts(), urgentLeadTime
+	counts, leadTime := d.host.ViewSpace().Counts(), urgentLeadTime
 	if counts.HasDeferral {
 		// The peers may have only deferred addresses too, which no other order gets.
 		leadTime = burstLeadTime
@@ -215,7 +223,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 // predictNextChange returns the loop time at which the inventory may have changed
 // without an event, because a rate has decayed or a reuse delay has ended.
 func (d *demand) predictNextChange() time.Duration {
-	counts := d.host.Allocator.Counts()
+	counts := d.host.ViewSpace().Counts()
 	switch {
 	case d.rates.predictCount(time.Second) > 0:
 		return d.host.Now() + 2*burstWindow

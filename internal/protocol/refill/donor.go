@@ -39,13 +39,16 @@ func (d *donor) buildInventory() inventory {
 	self := d.host.Member.Self()
 	if newest := d.host.State.Epoch(self.Domain); newest != nil && newest.HasState(self, epoch.Active) {
 		current.CoveredCount = 1
+		if d.host.Pool != block.DefaultPool {
+			current.CoveredCount = d.host.ViewSpace().Counts().Owned
+		}
 	}
 	return current
 }
 
 // copySpace returns the host's space, with only those free addresses that it can give, of spans if there are any.
 func (d *donor) copySpace(spans []block.Span) allocator.Space {
-	space := d.sender.CopyTransferable()
+	space := d.sender.CopyTransferable(d.host.ViewSpace())
 	if len(spans) > 0 {
 		allowed := block.NewSet(spans...)
 		for _, free := range space.ListFreeSets() {
@@ -63,7 +66,7 @@ func (d *donor) copySpace(spans []block.Span) allocator.Space {
 // the deferred ones replace those in Ready and Delayed, which it withholds for its own starts.
 // A host that awaits grants gives none, because the recipient could grant them back.
 func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
-	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) || d.host.Allocator.Counts().AwaitsGrants {
+	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) || d.host.ViewSpace().Counts().AwaitsGrants {
 		space.Deferred.Clear()
 		return
 	}
@@ -73,10 +76,10 @@ func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
 
 // countSpace withholds nothing from the LastResortCount, because a waiting request precedes a predicted one.
 func (d *donor) countSpace(space allocator.Space) inventory {
-	retainedCount, counts := d.demand.CountRetained(), d.host.Allocator.Counts()
+	retainedCount, counts := d.demand.CountRetained(), d.host.ViewSpace().Counts()
 	current := inventory{Domain: d.host.Member.Self().Domain, HostCount: 1, HeldCount: counts.Held, FreeCount: counts.Free}
 	if d.sender.CanGive() {
-		freeCount := counts.Free - counts.Pinned - d.sender.CollectQueued().Count()
+		freeCount := counts.Free - counts.Pinned - d.sender.CollectQueued().CopyIntersection(space.Owned).Count()
 		if space.Deferred.IsEmpty() {
 			freeCount -= counts.Deferred
 		}

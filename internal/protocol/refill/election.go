@@ -42,6 +42,10 @@ const (
 type election struct {
 	host *transfer.Host
 	self hostid.Node
+	// base is the election of the default pool, or nil in that one.
+	base *election
+	// poolSize is that for which a named pool's rosters were elected.
+	poolSize uint32
 
 	epochs       []*epoch.Epoch
 	domain       hostid.Domain
@@ -67,7 +71,10 @@ type roster struct {
 // updateRoles reports whether the member tables or the host's domain have changed.
 func (e *election) updateRoles() bool {
 	domain, hasHierarchy := e.host.Member.Self().Domain, e.host.State.Supports(replica.FeatureMatchmakerHierarchy)
-	if domain == e.domain && hasHierarchy == e.hasHierarchy && slices.Equal(e.epochs, e.host.State.Epochs()) {
+	if e.base != nil && e.poolSize != e.host.ViewSpace().Size() {
+		e.poolSize, e.rosters = e.host.ViewSpace().Size(), nil
+	}
+	if e.rosters != nil && domain == e.domain && hasHierarchy == e.hasHierarchy && slices.Equal(e.epochs, e.host.State.Epochs()) {
 		return false
 	}
 	if hasHierarchy != e.hasHierarchy || e.rosters == nil {
@@ -139,7 +146,11 @@ func (e *election) getRoster(domain hostid.Domain) *roster {
 	if cached := e.rosters[domain]; cached != nil && cached.epoch == newest {
 		return cached
 	}
-	e.rosters[domain] = newRoster(e.host, domain)
+	if e.base == nil {
+		e.rosters[domain] = newRoster(e.host, domain)
+	} else {
+		e.rosters[domain] = e.base.electForPool(domain, e.host.Pool, e.poolSize)
+	}
 	return e.rosters[domain]
 }
 

@@ -22,16 +22,18 @@ const (
 	linkFailed
 )
 
-// topology says to which hosts this one sends reports and orders. All markets of a host share it.
+// topology says to which hosts this one sends reports and orders. Each market has one.
 type topology struct {
 	*election
 	// matchmakerLinks lead to the host's matchmakers, and parentLinks to those above its own matchmaker.
 	matchmakerLinks, parentLinks *linkSet
+	// keepLinks applies a change of listKeptLinks.
+	keepLinks func()
 }
 
 // newTopology calls handleChange after each change of the state of a link.
-func newTopology(host *transfer.Host, self hostid.Node, handleChange func()) *topology {
-	t := &topology{election: &election{host: host, self: self}}
+func newTopology(host *transfer.Host, self hostid.Node, keepLinks, handleChange func()) *topology {
+	t := &topology{election: &election{host: host, self: self}, keepLinks: keepLinks}
 	newLinkSet := func() *linkSet {
 		return &linkSet{host: host, self: self, states: map[hostid.Node]linkState{}, handleChange: func() {
 			t.keepLinks()
@@ -53,7 +55,7 @@ func (t *topology) updateElection() bool {
 	return true
 }
 
-func (t *topology) keepLinks() {
+func (t *topology) listKeptLinks() []hostid.Node {
 	nodes := slices.Concat(t.matchmakerLinks.selected, t.parentLinks.selected, t.counterparts)
 	for _, node := range t.peers {
 		// Of two roots of one site, the lower node dials.
@@ -61,7 +63,7 @@ func (t *topology) keepLinks() {
 			nodes = append(nodes, node)
 		}
 	}
-	t.host.Network.KeepLinks(nodes)
+	return nodes
 }
 
 // canMatchWith reports whether the host can exchange orders with node without a dial.

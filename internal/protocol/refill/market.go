@@ -35,6 +35,8 @@ type market struct {
 	matchmaker  *matchmaker
 	exchange    *totalsExchange
 	balancer    *balancer
+	// pool is nil for the default pool.
+	pool *poolRole
 }
 
 // newMarket registers the handlers for its messages on host.Network.
@@ -58,6 +60,9 @@ func newMarket(host *transfer.Host, sender *transfer.Sender, timeouts *Timeouts,
 
 // enqueueRequest serves request as soon as a peer has provided space.
 func (m *market) enqueueRequest(request Request) {
+	if m.pool != nil {
+		m.pool.usedAt = m.host.Now()
+	}
 	m.selectQueue(request.Allowed).addWaiter(request)
 	m.scheduleUpdate()
 }
@@ -68,6 +73,9 @@ func (m *market) scheduleUpdate() { m.updateTask.ScheduleWithin(0) }
 
 // reconcileSpace reacts to the current free count and queue, and arranges its own next run.
 func (m *market) reconcileSpace() {
+	if m.pool != nil && m.pool.network.isClosed {
+		return
+	}
 	timerDelay := max(0, m.host.Now()-m.updateDueAt)
 	if timerDelay > maxTimerDelay {
 		m.timeouts.delayedAt = m.host.Now()
@@ -89,7 +97,7 @@ func (m *market) reconcileSpace() {
 	if need.missingCount <= 0 {
 		minFreeCount = max(minFreeCount, need.freeCount+need.missingCount)
 	}
-	m.host.Allocator.WatchFreeCount(minFreeCount, need.freeCount+step, m.reconcileSpace)
+	m.host.ViewSpace().WatchFreeCount(minFreeCount, need.freeCount+step, m.reconcileSpace)
 }
 
 func (m *market) serveWaiters() {

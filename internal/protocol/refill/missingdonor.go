@@ -2,12 +2,13 @@ package refill
 
 import (
 	"ringlet/internal/advice"
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
 // explainMissingDonor says that no host has granted an address, and names any rule that may have kept one from it.
-func explainMissingDonor(host *transfer.Host) string {
+func explainMissingDonor(host *transfer.Host, pool string) string {
 	const fact = "no reachable host has granted one"
 	if host.State.HasUnreleasedClosure() {
 		return advice.CauseDomainClosed.Explainf("%s: a lost site has been closed", fact)
@@ -20,6 +21,9 @@ func explainMissingDonor(host *transfer.Host) string {
 				}
 			}
 		}
+	}
+	if pool != block.DefaultPool {
+		return advice.CausePoolExhausted.Explainf(fact)
 	}
 	return advice.CauseNoDonor.Explainf(fact)
 }

@@ -8,7 +8,8 @@
 // the order among donors and other matchmakers (matchmaker.go, matching.go, selection.go),
 // large CIDRs first (classes.go, tiers.go), and trades with other sites (balancer.go).
 // A donor chooses the addresses (donor.go, spans.go). A matchmaker without a source
-// looks for the donors that do not report (search.go).
+// looks for the donors that do not report (search.go). Each named pool repeats all of
+// that on the hosts that take part in it (pools.go, poolshares.go).
 //
 // Every timer follows from an event, so an idle host has none.
 package refill
@@ -37,7 +38,8 @@ type Refill struct {
 	topology        *topology
 	defragmenter    *handover.Defragmenter
 	// markets is empty until Start. The first is that of ordinary requests.
-	markets []*market
+	markets    []*market
+	marketTask *env.Task
 }
 
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
@@ -50,8 +52,13 @@ func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Ref
 func (r *Refill) Start(self hostid.Node) {
 	host := r.host
 	r.Timeouts.startedAt = host.Now()
-	r.topology = newTopology(host, self, func() { r.handleTopologyChange(0) })
+	r.topology = newTopology(host, self, r.keepLinks, func() { r.markets[0].handleTopologyChange(0) })
 	r.markets = []*market{newMarket(host, r.sender, r.Timeouts, r.topology, r.handleUpdate)}
+	r.marketTask = env.NewTask(host, r.updateMarkets)
+	messaging.Register(host.Network, messaging.KindPoolMessage, r.handlePoolMessage)
+	host.Member.Subscribe(r.scheduleMarketUpdate)
+	host.Owner.Subscribe(r.scheduleMarketUpdate)
+	r.scheduleMarketUpdate()
 	scheduleUpdates := r.forEachMarket((*market).scheduleUpdate)
 	r.Drainer = handover.NewDrainer(host, r.sender, scheduleUpdates)
 	r.defragmenter = handover.NewDefragmenter(host, r.sender, returnPolicy{r.markets[0].demand, r.topology}, r.scaledHostCount)
@@ -66,7 +73,14 @@ func (r *Refill) Start(self hostid.Node) {
 }
 
 // Enqueue serves request, which is no claim, as soon as a peer has provided space.
-func (r *Refill) Enqueue(request Request) { r.markets[0].enqueueRequest(request) }
+func (r *Refill) Enqueue(request Request) {
+	if selected := r.openMarket(request.Pool); selected != nil {
+		selected.enqueueRequest(request)
+	} else {
+		// The allocator refuses an unknown pool.
+		request.Done(request.TryAllocation(r.host.Allocator))
+	}
+}
 
 // EstimateFreeCount returns about how many free addresses the hosts of domain have.
 // It is 0 while the host's matchmakers have no total of domain.
@@ -102,35 +116,34 @@ func (r *Refill) forEachMarket(handle func(*market)) func() {
 // handleUpdate precedes each update of a market.
 func (r *Refill) handleUpdate() {
 	if r.topology.updateElection() {
-		r.handleTopologyChange(0)
+		r.markets[0].handleTopologyChange(0)
 	}
 	r.defragmenter.ScheduleRound()
-}
-
-func (r *Refill) handleTopologyChange(reconnected hostid.Node) {
-	for _, current := range r.markets {
-		current.handleTopologyChange(reconnected)
-	}
 }
 
 func (r *Refill) handleReplicaChange(change replica.Change) {
 	if change.Source != replica.Local {
 		r.Timeouts.RecordContact()
 	}
-	if change.Epoch != nil || change.Flags != 0 {
+	if change.Epoch != nil || change.Flags != 0 || change.Plan != nil {
+		r.scheduleMarketUpdate()
 		r.forEachMarket((*market).retryRequests)()
 	}
 }
 
 func (r *Refill) handleConnected(messaging.Peer) {
 	r.Timeouts.RecordContact()
-	r.topology.matchmakerLinks.forgetFailures()
-	r.topology.parentLinks.forgetFailures()
-	r.forEachMarket((*market).retryRequests)()
+	for _, current := range r.markets {
+		current.topology.matchmakerLinks.forgetFailures()
+		current.topology.parentLinks.forgetFailures()
+		current.retryRequests()
+	}
 }
 
 func (r *Refill) handleLinkChange(node hostid.Node) {
-	r.topology.matchmakerLinks.handleLinkChange(node)
-	r.topology.parentLinks.handleLinkChange(node)
-	r.handleTopologyChange(node)
+	for _, current := range r.markets {
+		current.topology.matchmakerLinks.handleLinkChange(node)
+		current.topology.parentLinks.handleLinkChange(node)
+		current.handleTopologyChange(node)
+	}
 }

@@ -112,6 +112,10 @@ func (s *search) checkSources() {
 }
 
 func (s *search) countMissingHosts() int {
+	if s.topology.base != nil {
+		// Each missing address may have another owner.
+		return min(s.topology.countActiveAddresses()-s.sources.countCovered(), s.topology.countAllActive())
+	}
 	return s.topology.countAllActive() - s.sources.countCovered()
 }
 

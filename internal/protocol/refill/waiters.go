@@ -114,10 +114,13 @@ func (t *Timeouts) PredictShortage(request Request) error {
 
 func (t *Timeouts) newShortageError(queued Waiter) error {
 	noSpace := allocator.ErrNoSpace
+	if queued.Pool != block.DefaultPool {
+		noSpace = fmt.Errorf("%w in pool %q", noSpace, queued.Pool)
+	}
 	if queued.Allowed != nil {
 		noSpace = fmt.Errorf("%w in the subnet", noSpace)
 	}
-	return fmt.Errorf("%w, and %s", noSpace, t.ExplainTimeout(queued, explainMissingDonor(t.host)))
+	return fmt.Errorf("%w, and %s", noSpace, t.ExplainTimeout(queued, explainMissingDonor(t.host, queued.Pool)))
 }
 
 // waiterQueue holds the allocations that wait for any address of allowed, oldest first.

@@ -22,6 +22,7 @@ type Allocation struct {
 	IsConfigured bool
 	// Allowed, if not nil, limits a request that is no claim.
 	Allowed *block.Set
+	// Attributes.Pool is the only pool whose addresses the request accepts.
 	allocator.Attributes
 	// Replacer, if not nil, lets a claim take its address from a container that is gone.
 	Replacer Replacer
@@ -71,7 +72,7 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 
 func (c *allocationCall) buildRequest() allocator.Request {
 	return allocator.Request{
-		ID: c.ID, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Name: c.Name, Network: c.Network,
+		ID: c.ID, Pool: c.Pool, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Name: c.Name, Network: c.Network,
 		IsStatic: c.isStatic(), IsConfigured: c.IsConfigured || c.isReattaching,
 	}
 }

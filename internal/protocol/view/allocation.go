@@ -14,6 +14,7 @@ func DescribeAllocation(plan *block.Plan, allocation allocator.Allocation) api.A
 	addresses := &plan.FindEntry(allocation.Offset).Block
 	described := api.Allocation{
 		ID: allocation.ID, Address: plan.ToAddress(allocation.Offset), PrefixLength: addresses.Prefix.Bits(), Gateway: addresses.Gateway,
+		Pool:       allocation.Pool,
 		Attributes: api.Attributes{Name: allocation.Name, Namespace: api.Namespace(allocation.Namespace)},
 	}
 	if plan.IPv6Prefix.IsValid() {

@@ -12,7 +12,7 @@ import (
 // DescribePlan returns the address plan of state.
 func DescribePlan(state *replica.Replica) api.Plan {
 	plan := state.Plan()
-	result := api.Plan{IPv6Prefix: plan.IPv6Prefix, Reservations: []api.Reservation{}}
+	result := api.Plan{IPv6Prefix: plan.IPv6Prefix, Reservations: []api.Reservation{}, Pools: DescribePools(plan)}
 	if deciding := state.Epoch(plan.Domain); deciding != nil {
 		result.DecidingSite = deciding.Site
 	}

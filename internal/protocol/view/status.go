@@ -21,6 +21,7 @@ func BuildStatus(host *node.Node) api.Status {
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
 		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.Quarantine.CountUnconfigured(), AllocationCount: counts.Held,
+		Pools:       describePoolStatus(host),
 		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
 	}
 	if id := host.Membership.GetNewestOwnerID(); !id.IsZero() {
@@ -43,6 +44,12 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	if host.Replica.Genesis() != nil && host.Replica.Version() < replica.MaxVersion {
 		overview.Notices = append(overview.Notices, advice.CauseVersionNotRaised.Explainf("the cluster version is %d, and this daemon supports %d",
 			host.Replica.Version(), replica.MaxVersion))
+	}
+	for _, pool := range status.Pools {
+		if pool.IsChanging() {
+			overview.Notices = append(overview.Notices, fmt.Sprintf(
+				"pool %q has a pending or draining CIDR, which no request gets; repeat `ringlet pool add` or `ringlet pool remove`", pool.Name))
+		}
 	}
 	for _, record := range host.Membership.PendingExports() {
 		overview.PendingExportCount += record.Count()

@@ -102,7 +102,11 @@ func NewDriver(host Host) *Driver {
 
 func (d *Driver) requestPool(call methodCall) (response, error) {
 	plan := d.host.Plan()
-	selected, err := selectPool(plan, call)
+	namedPool, err := findNamedPool(plan, call)
+	if err != nil {
+		return nil, err
+	}
+	selected, err := selectPool(plan, call, namedPool)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +120,9 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 		}
 	}
 	poolID := addressSpace + "/" + selected.String()
+	if namedPool != nil {
+		poolID += poolNameSeparator + namedPool.Name
+	}
 	// A plan without a deciding domain cannot change.
 	if plan.Domain != 0 {
 		poolID += poolIDSeparator + rand.Text()
@@ -175,6 +182,7 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 	pools := []pool{selected}
 	allocation := request.Allocation{ID: IDPrefix + rand.Text(), IsClaim: requested.IsValid(), Caller: call.caller}
 	allocation.Kind = container.KindDocker
+	_, allocation.Pool = splitPoolID(call.PoolID)
 	if name := call.Options[endpointNameOption]; name != "" && api.ValidateText("name", name, api.MaxAttributeBytes) == nil {
 		allocation.Name, allocation.Network = name, call.PoolID
 	}
@@ -188,6 +196,10 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 	} else {
 		pools = d.subnets.listPools(call, selected, d.host)
 		allocation.Allowed = mergeOffsets(pools)
+		if allocation.Allowed != nil && plan.CollectPoolOffsets(allocation.Pool).CopyDifference(allocation.Allowed).IsEmpty() {
+			// Without a filter, the host fetches addresses in advance.
+			allocation.Allowed = nil
+		}
 	}
 	result, err := d.allocateAfterRelease(allocation, call.PoolID)
 	if allocation.Allowed != nil && errors.Is(err, allocator.ErrNoSpace) {

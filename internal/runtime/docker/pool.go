@@ -9,8 +9,13 @@ import (
 	"ringlet/internal/core/block"
 )
 
-// poolIDSeparator precedes the part of a PoolID that identifies one network.
-const poolIDSeparator = "#"
+const (
+	// poolIDSeparator precedes the part of a PoolID that identifies one network.
+	poolIDSeparator = "#"
+	// poolNameSeparator precedes the block.Pool.Name in a PoolID, which is the value of the --ipam-opt poolOption.
+	poolNameSeparator = "@"
+	poolOption        = "pool"
+)
 
 // pool is the subnet of a network: the IPv6 prefix, or a prefix that contains whole blocks.
 type pool struct {
@@ -43,8 +48,25 @@ func parsePool(plan *block.Plan, text string) (pool, error) {
 	return parsed, nil
 }
 
-// selectPool answers RequestPool.
-func selectPool(plan *block.Plan, call methodCall) (pool, error) {
+// findNamedPool returns the pool of the plan that a RequestPool names, or nil.
+func findNamedPool(plan *block.Plan, call methodCall) (*block.Pool, error) {
+	name, err := block.ParsePoolName(call.Options[poolOption])
+	named := plan.FindPool(name)
+	if err == nil && named == nil && name != block.DefaultPool {
+		err = fmt.Errorf("there is no pool %q; `ringlet pool list` lists them", name)
+	}
+	return named, err
+}
+
+// splitPoolID returns the subnet in a PoolID, and the name of the network's pool of the plan.
+func splitPoolID(poolID string) (subnet, poolName string) {
+	subnet, _, _ = strings.Cut(strings.TrimPrefix(poolID, addressSpace+"/"), poolIDSeparator)
+	subnet, poolName, _ = strings.Cut(subnet, poolNameSeparator)
+	return subnet, poolName
+}
+
+// selectPool answers RequestPool. named may be nil.
+func selectPool(plan *block.Plan, call methodCall, named *block.Pool) (pool, error) {
 	switch {
 	case call.V6 && !plan.IPv6Prefix.IsValid():
 		return pool{}, errors.New("the cluster has only IPv4 addresses; omit --ipv6, or run `ringlet block enable-ipv6 PREFIX`")
@@ -54,6 +76,9 @@ func selectPool(plan *block.Plan, call methodCall) (pool, error) {
 		return parsePool(plan, call.Pool)
 	case call.V6:
 		return parsePool(plan, plan.IPv6Prefix.String())
+	case named != nil:
+		offset, _ := plan.ToOffset(named.Ranges[0].Prefix.Addr())
+		return parsePool(plan, plan.FindEntry(offset).Block.Prefix.String())
 	default:
 		return parsePool(plan, plan.Entries[0].Block.Prefix.String())
 	}
@@ -61,8 +86,8 @@ func selectPool(plan *block.Plan, call methodCall) (pool, error) {
 
 // parseAddress returns the pool of call, and its address, which is zero if it names none.
 func parseAddress(plan *block.Plan, call methodCall) (pool, netip.Addr, error) {
-	subnet, _, _ := strings.Cut(call.PoolID, poolIDSeparator)
-	selected, err := parsePool(plan, strings.TrimPrefix(subnet, addressSpace+"/"))
+	subnet, _ := splitPoolID(call.PoolID)
+	selected, err := parsePool(plan, subnet)
 	if err != nil {
 		return selected, netip.Addr{}, fmt.Errorf("PoolID is %q, expected one in %s; create the network again", call.PoolID, plan.FormatPrefixes())
 	}

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/nodefs"
+	"ringlet/internal/runtime/kubernetes/pools"
 	"ringlet/internal/runtime/kubernetes/rollout"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 )
@@ -43,6 +44,8 @@ type agent struct {
 	record *clusterRecord
 	label  *siteLabel
 	keys   *keyStore
+	// pools may be nil.
+	pools *pools.Watcher
 	// settings are those of the next daemon. savedSettings were last read from or written to the node's copy.
 	settings, savedSettings settings
 	// daemon is this pod's own in stateRunning, and its fallback in a state that permits one. Otherwise it is nil.
@@ -87,6 +90,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		a.stopFallback()
 		a.lock.Close()
 	}()
+	a.watchPools(ctx)
 	if a.lock.TryAcquire() {
 		// The node must not start pods with another allocator while this pod waits for the API server.
 		a.LogWarning(a.disableOverridingConfigs())

@@ -38,6 +38,7 @@ type options struct {
 	site, siteLabel, machineIDSource  string
 	clusterID                         string
 	extraSeeds                        []string
+	poolsConfigMap                    string
 	policyEnforcer                    string
 	needsImport, allowsRouted         bool
 	runtimeDirectory, dataDirectory   string
@@ -88,6 +89,7 @@ func NewCommand() *cobra.Command {
 	flags.StringSliceVar(&values.extraSeeds, "extra-seeds", nil, "seeds outside this Kubernetes cluster, as `HOST:PORT,...`")
 	flags.BoolVar(&values.allowsRouted, "allow-routed", false, "found the cluster as ringlet init --allow-routed does")
 	flags.BoolVar(&values.needsImport, "import", false, "found the cluster as ringlet init --import does")
+	flags.StringVar(&values.poolsConfigMap, "pools-config-map", "", "the ConfigMap that declares the pools, if any")
 	flags.StringVar(&values.policyEnforcer, "policy-enforcer", "none", "what enforces NetworkPolicy objects: none, external or kube-router")
 	flags.StringVar(&values.dataDirectory, "data-dir", "/var/lib/ringlet", "the daemon's data `directory`")
 	flags.StringVar(&values.keyFile, "key-file", "/etc/ringlet/cluster.key", "the key `file`, which is reloaded when it changes")

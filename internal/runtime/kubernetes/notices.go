@@ -19,14 +19,14 @@ const kubeRouterHealthPort = "20244"
 
 // updateNotices writes what the daemon shows in `ringlet status` for the agent.
 func (a *agent) updateNotices(ctx context.Context) error {
-	var notices string
+	notices := a.pools.GetNotice()
 	if remedy := a.checkPolicyEnforcer(ctx); remedy != "" {
 		hasPolicy, err := a.server.HasNetworkPolicy(ctx)
 		if err != nil {
 			return nil // The next turn of refreshMember repeats the request.
 		}
 		if hasPolicy {
-			notices = "the cluster has NetworkPolicy objects, but nothing enforces them on this node; " + remedy + "\n"
+			notices += "the cluster has NetworkPolicy objects, but nothing enforces them on this node; " + remedy + "\n"
 		}
 	}
 	return nodefs.UpdateFile(api.GetAgentNoticesPath(a.options.runtimeDirectory), []byte(notices), 0o644)

@@ -96,7 +96,7 @@ func (a *agent) watchDaemon(ctx context.Context, running *daemon) error {
 			return running.Err
 		case <-time.After(supervisor.TickInterval):
 		}
-		if time.Now().Before(running.checkTime) {
+		if time.Now().Before(running.checkTime) && !a.pools.TakeChange() {
 			continue
 		}
 		if err := a.checkDaemon(ctx, running); err != nil {
@@ -138,11 +138,15 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 // updateNode makes the node's files and the pod's readiness match a daemon that has answered with status.
 func (a *agent) updateNode(running *daemon, status api.Status, canServe bool) {
 	var err error
-	saveErr, config := a.saveSettings(), a.options.getNetworkConfig()
+	saveErr := errors.Join(a.saveSettings(), a.pools.SavePolicy())
+	config, configErr := a.buildNetworkConfig()
 	// The plugins follow the daemon, since a daemon understands every older plugin.
 	if !running.isInstalled {
 		err = a.options.installExecutables()
 		running.isInstalled = err == nil
+	}
+	if canServe && err == nil {
+		err = configErr
 	}
 	if canServe && err == nil {
 		running.checkTime = time.Now().Add(supervisor.CheckInterval)

@@ -23,7 +23,8 @@ const (
 
 // acquireLock is stateAcquiringLock. Stopping another pod's daemon, or replacing its files, needs a check.
 func (a *agent) acquireLock(context.Context) (state, error) {
-	if !a.options.getNetworkConfig().ReplacesOtherFile() && a.lock.TryAcquire() {
+	config, _ := a.buildNetworkConfig() // updateNode reports the error.
+	if !config.ReplacesOtherFile() && a.lock.TryAcquire() {
 		return stateHolding, nil
 	}
 	return stateCheckingUpgrade, nil

@@ -41,7 +41,8 @@ type forwarder struct {
 }
 
 func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Prefix, foreign *firewall.Foreign) {
-	if foreign != nil && !slices.Equal(foreign.Unrouted, f.foreign.Unrouted) {
+	if foreign != nil &&
+		(!slices.Equal(foreign.Unrouted, f.foreign.Unrouted) || !slices.Equal(foreign.Unmasqueraded, f.foreign.Unmasqueraded)) {
 		f.foreign, f.schedule = *foreign, schedule{}
 	}
 	if changes.HasForwardingChanged || changes.HasFirewallChanged || changes.IsIncomplete {
@@ -75,7 +76,8 @@ func (f *forwarder) updateForwarding(changes netwatch.Changes, blocks []netip.Pr
 }
 
 func (f *forwarder) leavesBlocks(source, destination netip.Addr) bool {
-	return slices.ContainsFunc(f.blocks, func(prefix netip.Prefix) bool { return prefix.Contains(source) }) &&
+	hasSource := func(prefix netip.Prefix) bool { return prefix.Contains(source) }
+	return slices.ContainsFunc(f.blocks, hasSource) && !slices.ContainsFunc(f.foreign.Unmasqueraded, hasSource) &&
 		!f.isContainerRoute(netip.PrefixFrom(destination, destination.BitLen()))
 }
 

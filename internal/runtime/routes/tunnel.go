@@ -44,6 +44,7 @@ type tunnel struct {
 	rules             firewall.Tunnel
 	relaxedInterfaces relaxedInterfaces
 	isRemoved         bool
+	unmasqueraded     []netip.Prefix
 }
 
 // PrepareTunnel creates the interfaces of a missing tunnel, and leaves them down. The containers that start before
@@ -68,6 +69,9 @@ func PrepareTunnel(config Config) {
 // updateTunnel must precede the routes to peers. isReload also compares the installed members and routing rules.
 func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged bool) error {
 	t := &i.tunnel
+	if ownership.Foreign != nil {
+		t.unmasqueraded = ownership.Foreign.Unmasqueraded
+	}
 	added, removed := t.members.applyChanges(ownership, i.names.getAddress)
 	if ownership.HasAllMembers {
 		t.uplinks = map[int]routetable.Link{}
@@ -175,6 +179,7 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		HostAddresses:     []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
 		HostRouteMark:     routetable.HostRouteMark,
 		Masquerades:       i.config.Masquerades,
+		Unmasqueraded:     t.unmasqueraded,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
 	}
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {

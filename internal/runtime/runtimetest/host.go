@@ -110,7 +110,7 @@ func (h *Host) IsDurable() bool { return h.synced.Load() == h.appended.Load() }
 // Allocate assigns an address.
 func (h *Host) Allocate(requested request.Allocation) (result request.Result, err error) {
 	result.Allocation, err = h.allocator.Allocate(allocator.Request{
-		ID: requested.ID, IsClaim: requested.IsClaim, Offset: requested.Offset, Allowed: requested.Allowed,
+		ID: requested.ID, Pool: requested.Pool, IsClaim: requested.IsClaim, Offset: requested.Offset, Allowed: requested.Allowed,
 		Name: requested.Name, Network: requested.Network,
 	})
 	result.Allocation = h.allocator.SetAttributes(result.Allocation, requested.Attributes)

@@ -174,8 +174,12 @@ func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset]
 				h.cluster.ReportViolation(Liveness, "%s neither served nor refused %q within %v", h, id, ReplyTimeout)
 			}
 		})
+		checkPool := h.beginPoolCheck(allocation)
 		h.requests.Allocate(allocation, func(result request.Result, err error) {
 			timeout.Stop()
+			if err == nil {
+				checkPool(result)
+			}
 			if h.endRequest(id, requestNumber) && err == nil {
 				h.recordContainer(id, result.Offset)
 			}

@@ -96,6 +96,9 @@ type Cluster struct {
 	// donations holds the last grant of each offset.
 	donations map[block.Offset]donation
 	// reservationCommands holds every call of ChangePlan on a reservation.
+	// poolPeriods are those of the plan with poolRevision, which is the newest.
+	poolPeriods         []*poolPeriod
+	poolRevision        uint32
 	reservationCommands []*reservationCommand
 	history             history
 	messages            []sentMessage

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 )
@@ -132,8 +133,10 @@ func (c *Cluster) countSeedProbes() (count uint64) {
 	return count
 }
 
-// CountUnusedAddresses returns the number of usable addresses that no container has.
-func (c *Cluster) CountUnusedAddresses() int {
+// CountUnusedAddresses returns the number of usable addresses outside the pools that no container has.
+func (c *Cluster) CountUnusedAddresses() int { return c.countUnused(block.DefaultPool) }
+
+func (c *Cluster) countUnused(pool string) int {
 	plan := c.FilterHosts((*Host).IsRunning)[0].Node.Replica.Plan()
 	unavailable, static := plan.ListUnavailable()
 	unavailable.Or(&static.Bitmap)
@@ -142,14 +145,19 @@ func (c *Cluster) CountUnusedAddresses() int {
 			unavailable.Add(offset)
 		}
 	}
-	return int(plan.Size()) - unavailable.Count()
+	unavailable.Or(&plan.CollectChangingOffsets().Bitmap)
+	return plan.CollectPoolOffsets(pool).CopyDifference(unavailable).Count()
 }
 
 // RequireFullAllocation allocates every unused address on host, and reports a
 // violation if any request is refused.
-func (c *Cluster) RequireFullAllocation(host *Host) {
-	expectedCount := c.CountUnusedAddresses()
-	if actualCount := host.AllocateMany(expectedCount); actualCount != expectedCount {
-		c.ReportViolation(Liveness, "%s could allocate only %d of %d unused addresses", host, actualCount, expectedCount)
+func (c *Cluster) RequireFullAllocation(host *Host) { c.RequireFullPool(host, block.DefaultPool) }
+
+// RequireFullPool is RequireFullAllocation for the addresses of pool.
+func (c *Cluster) RequireFullPool(host *Host, pool string) {
+	expectedCount := c.countUnused(pool)
+	if actualCount := host.AllocateManyFrom(pool, expectedCount); actualCount != expectedCount {
+		c.ReportViolation(Liveness, "%s could allocate only %d of %d unused addresses in pool %q",
+			host, actualCount, expectedCount, block.FormatPoolName(pool))
 	}
 }

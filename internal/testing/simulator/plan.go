@@ -45,6 +45,7 @@ func (h *Host) observePlan(plan *block.Plan) {
 	c.history.ring.Grow(plan.Size())
 	c.ledger = append(c.ledger, make(ledger, max(0, int(plan.Size())-len(c.ledger)))...)
 	h.checkReservationCommands(plan)
+	c.observePools(plan)
 	for _, other := range c.FilterHosts((*Host).IsRunning) {
 		earlier, later := other.Node.Replica.Plan(), plan
 		if earlier.Revision > later.Revision {

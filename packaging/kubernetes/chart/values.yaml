@@ -16,6 +16,11 @@ allowRouted: false
 # annotation ringlet/address or ringlet/addresses, such as {shop: [10.32.6.0/28]}.
 staticAddresses: {}
 
+# The named pools, and the namespaces whose pods may use each with the annotation ringlet/pool. A change
+# restarts no pod. Each entry may also have site and masquerade. An example:
+#   - {name: payments, cidrs: [10.32.16.0/22], namespaces: [shop]}
+pools: []
+
 # A node's site is the value of its label siteLabel when it first reaches the cluster, or "default".
 # site, if set, applies to every node.
 siteLabel: topology.kubernetes.io/zone

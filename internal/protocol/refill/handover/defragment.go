@@ -134,7 +134,10 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	movable := d.host.Allocator.FilterTransferable(space.Owned, hold.TransferAlways)
 	movable.Subtract(d.host.Owner.CollectLocked())
 	movable.Subtract(d.sender.CollectQueued())
-	freeCount := space.Ready.Count() + space.Delayed.Count()
+	// The neighbor of a named pool's fragment may not use that pool.
+	ordinary := d.host.ViewSpace().CopySpace()
+	movable.And(&ordinary.Owned.Bitmap)
+	freeCount := ordinary.Ready.Count() + ordinary.Delayed.Count()
 	spareCount, exportableCount := min(freeCount/2, freeCount-3*d.policy.CountRetained()/2), d.policy.CountExportable()
 	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
 		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })

@@ -52,11 +52,16 @@ type Host struct {
 	Member    ownership.Membership
 	Owner     *ownership.Ownership
 	Allocator *allocator.Allocator
+	// Pool selects the addresses of ViewSpace.
+	Pool string
 	// AwaitSync calls done on the event loop at the end of the running sync of the log, or else of a new one.
 	AwaitSync func(done func(error))
 	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
 	ReleaseLeaks func(offsets []block.Offset, done func())
 }
+
+// ViewSpace returns the allocator's addresses of Pool.
+func (h *Host) ViewSpace() allocator.PoolView { return h.Allocator.ViewPool(h.Pool) }
 
 // IsOwnDomain reports whether domain is that of the host's identity.
 func (h *Host) IsOwnDomain(domain hostid.Domain) bool { return domain == h.Member.Self().Domain }
@@ -113,10 +118,10 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 // CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
 func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
 
-// CopyTransferable returns the allocator's space. Its free sets lack the addresses
+// CopyTransferable returns the space of view. Its free sets lack the addresses
 // that wait for an export, or that a closure has locked.
-func (s *Sender) CopyTransferable() allocator.Space {
-	space, withheld := s.host.Allocator.CopySpace(), s.CollectQueued()
+func (s *Sender) CopyTransferable(view allocator.PoolView) allocator.Space {
+	space, withheld := view.CopySpace(), s.CollectQueued()
 	withheld.Or(&s.host.Owner.CollectLocked().Bitmap)
 	for _, free := range space.ListFreeSets() {
 		free.Subtract(withheld)

@@ -14,6 +14,7 @@ import (
 // addRequest is the validated input of an ADD.
 type addRequest struct {
 	id     string
+	pool   string
 	static staticAddresses
 	routes []route
 	// ports is set only by ringlet-veth.
@@ -40,6 +41,9 @@ func (c *invocation) addAttachment(result *fastjson.Value) (err error) {
 		return newError(codeInvalidEnvironment, "CNI_NETNS is empty, expected the path of a network namespace")
 	}
 	if request.static, err = c.getStaticAddresses(); err != nil {
+		return err
+	}
+	if request.pool, err = c.getPool(); err != nil {
 		return err
 	}
 	if request.routes, err = c.getRoutes(); err != nil {

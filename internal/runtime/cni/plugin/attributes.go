@@ -11,6 +11,10 @@ import (
 // requestAllocation sends the PUT of an ADD, with the attributes of the container.
 func (c *invocation) requestAllocation(request *addRequest) (*fastjson.Value, error) {
 	body, required := c.describeContainer(request.namespace), c.arena.NewObject()
+	if request.pool != "" {
+		body.Set("pool", c.encodeString(request.pool))
+		required.Set("pool", c.encodeString(request.pool))
+	}
 	for index, address := range request.static {
 		if address.IsValid() {
 			key, value := families[index].keyPrefix+"address", c.arena.NewString(address.String())

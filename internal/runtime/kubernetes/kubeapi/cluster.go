@@ -32,6 +32,11 @@ func (c *Client) NewListWatch(resource string, selector fields.Selector) *cache.
 	return cache.NewListWatchFromClient(c.core, resource, corev1.NamespaceAll, selector)
 }
 
+// NewConfigMapListWatch returns the source of an informer for one ConfigMap of the chart's namespace.
+func (c *Client) NewConfigMapListWatch(name string) *cache.ListWatch {
+	return cache.NewListWatchFromClient(c.core, "configmaps", c.namespace, fields.OneTermEqualSelector("metadata.name", name))
+}
+
 // ListEndpoints returns the Ringlet pods in one EndpointSlice of their Service, which has up to 100, and the token of
 // the next slice, or "". A list of the pods themselves would read every pod of the namespace from etcd.
 func (c *Client) ListEndpoints(

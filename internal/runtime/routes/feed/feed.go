@@ -95,6 +95,7 @@ func (f *Feed) DescribeOwnership(config routes.Config, query routes.Query, hasLe
 	if isComplete {
 		ownership.Foreign = new(firewall.Foreign)
 		ownership.Foreign.Unrouted, ownership.Foreign.Excluded = view.ListUnroutedPrefixes(state.Plan())
+		ownership.Foreign.Unmasqueraded = state.Plan().ListUnmasqueradedPrefixes()
 	} else {
 		changes.addResolvedHosts(state, query.ChangedEndpoints)
 	}

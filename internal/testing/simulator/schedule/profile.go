@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/epoch"
@@ -74,6 +75,11 @@ func drawProfile(seed uint64) profile {
 	p.options.IsMigrated = random.IntN(5) == 0 && !p.hasFaultyBootstrap
 	if p.options.FoundingVersion == replica.Version4 && !p.hasFaultyBootstrap && !p.options.IsMigrated {
 		p.storedVersion = drawChoice(random, 0, 0, 0, replica.Version1, replica.Version2, replica.Version3)
+	}
+	if p.options.FoundingVersion == replica.Version5 && random.IntN(2) == 0 {
+		for _, candidate := range poolActions {
+			p.actions = append(p.actions, slices.Repeat([]action{candidate}, candidate.weight*(1+len(p.actions)/64))...)
+		}
 	}
 	return p
 }

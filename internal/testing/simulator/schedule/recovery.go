@@ -44,6 +44,7 @@ func (r *run) requireRecovery() {
 		releaseUnacknowledged(host)
 	}
 	r.requireCleanCheck()
+	r.requireFullPools(r.FilterHosts((*simulator.Host).IsServing))
 	r.RequireFullAllocation(r.drawHost())
 	for _, host := range r.Hosts {
 		if count := host.Counters["overlay.frames_rejected"]; count > 0 {

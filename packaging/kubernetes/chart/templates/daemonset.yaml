@@ -77,6 +77,7 @@ spec:
             - --cluster-id={{ .Values.clusterID }}
             - --import={{ .Values.import }}
             - --allow-routed={{ .Values.allowRouted | default false }}
+            - --pools-config-map=ringlet-pools
             - --policy-enforcer={{ if (.Values.networkPolicy).enabled }}kube-router{{ else if (.Values.networkPolicy).externalEnforcer }}external{{ else }}none{{ end }}
             - --generate-key={{ .Values.keySecret.create }}
             - {{ print "--key-secret=" .Values.keySecret.name | quote }}

@@ -1,0 +1,211 @@
+package command
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/planning"
+	"ringlet/internal/protocol/view"
+)
+
+const (
+	// shareTimeout limits the wait of AddPool for the sites' shares.
+	shareTimeout      = 10 * time.Second
+	sharePollInterval = 100 * time.Millisecond
+	// shareQuietTime is how long no address must have changed its site for the shares to count as complete.
+	shareQuietTime = 2 * time.Second
+)
+
+// poolCommand is one call of AddPool or RemovePool. Each makes two changes of a range. The first keeps every request
+// from its addresses, and the second follows once all their owners have confirmed that. No option skips an owner,
+// because one that is cut off still allocates under its old plan. model/plan/pools.pml checks these rules.
+type poolCommand struct {
+	*Runner
+	api.Cancellation
+	name   string
+	result api.PoolChangeResult
+	done   func(api.PoolChangeResult, error)
+}
+
+// AddPool adds a CIDR to a pool, which it creates if necessary. The containers that already have an address of
+// that CIDR keep it, and the result names them. If an owner does not answer, it fails and leaves the range pending.
+func (r *Runner) AddPool(request api.PoolAddition, done func(api.PoolChangeResult, error)) {
+	c := &poolCommand{Runner: r, Cancellation: request.Cancellation, name: request.Name, done: done}
+	if err := cmp.Or(r.Auditor.CheckReady(), r.checkPoolSite(request)); err != nil {
+		c.finishCommand(err)
+		return
+	}
+	change := block.PoolChange{Step: block.StepAdd, Prefix: request.CIDR, Site: request.Site}
+	change.Masquerades = request.Masquerades
+	c.beginTransition(change, func() {
+		_, added := r.node.Replica.Plan().FindPoolRange(request.CIDR)
+		c.activateRange(added)
+	})
+}
+
+// checkPoolSite keeps a misspelled site from creating a pool that no host can use.
+func (r *Runner) checkPoolSite(request api.PoolAddition) error {
+	isNamed := func(newest *epoch.Epoch) bool { return newest.Site == request.Site }
+	if request.Site == "" || slices.ContainsFunc(r.node.Replica.Epochs(), isNamed) {
+		return nil
+	}
+	return api.NewError(api.InvalidRequest, "the cluster has no site %.100q; `ringlet status` lists its sites", request.Site)
+}
+
+// beginTransition waits for a revision of its own, which invalidates the proposal of any interrupted command.
+func (c *poolCommand) beginTransition(change block.PoolChange, next func()) {
+	change.Stamp = c.environment.Random.Uint64()
+	c.requestStep(change, true, next)
+}
+
+// requestStep calls next in an event in which the local plan has change, or else ends the command.
+func (c *poolCommand) requestStep(change block.PoolChange, needsRevision bool, next func()) {
+	change.Name = c.name
+	options := planning.Options{NeedsRevision: needsRevision, CheckCanceled: c.CheckCanceled}
+	c.node.Planner.RequestChange(block.Change{Pool: &change}, options, func(err error) {
+		if err != nil {
+			c.finishCommand(err)
+		} else {
+			next()
+		}
+	})
+}
+
+// confirmRange calls next once the owners of listed and the voters have the local plan, or else ends the command.
+// It adds the allocations that were requested from heldPool to the result.
+func (c *poolCommand) confirmRange(listed block.PoolRange, heldPool string, next func(heldCount int)) {
+	span, _ := c.node.Replica.Plan().ToSpan(listed.Prefix)
+	c.Auditor.ConfirmPool(span, heldPool, func(confirmation *audit.Confirmation) {
+		if listed.State == block.RangeActive {
+			// The owners have confirmed it before.
+			confirmation.UnconfirmedOffsets.Clear()
+		}
+		if err := c.checkConfirmation(confirmation); err != nil {
+			c.finishCommand(fmt.Errorf("cidr %s of pool %q is %s: %w", listed.Prefix, c.name, listed.State, err))
+			return
+		}
+		c.result.HeldCount += confirmation.HeldCount
+		c.result.Holders = append(c.result.Holders, confirmation.Holders...)
+		next(confirmation.HeldCount)
+	})
+}
+
+func (c *poolCommand) activateRange(added block.PoolRange) {
+	activation := block.PoolChange{Step: block.StepActivate, Prefix: added.Prefix, Stamp: added.Stamp}
+	c.confirmRange(added, block.DefaultPool, func(int) {
+		c.requestStep(activation, false, func() {
+			span, _ := c.node.Replica.Plan().ToSpan(added.Prefix)
+			if added.State == block.RangeActive {
+				c.finishCommand(nil)
+			} else {
+				c.confirmLastStep(func() { c.awaitShares(span) })
+			}
+		})
+	})
+}
+
+// confirmLastStep calls next once the loss of a site cannot undo the local plan, or else ends the command.
+func (c *poolCommand) confirmLastStep(next func()) {
+	c.Auditor.ConfirmPlan(block.Span{}, func(confirmation *audit.Confirmation) {
+		if err := c.checkConfirmation(confirmation); err != nil {
+			c.finishCommand(err)
+		} else {
+			next()
+		}
+	})
+}
+
+// awaitShares ends the command once span has stopped moving between sites, so that a split that follows
+// the command finds each site with its share. The shares are only policy, so a timeout is no failure.
+func (c *poolCommand) awaitShares(span block.Span) {
+	startedAt := c.environment.Now()
+	previous, changedAt := c.countOwnedByDomain(span), startedAt
+	var pollShares func()
+	pollShares = func() {
+		now := c.environment.Now()
+		if current := c.countOwnedByDomain(span); !slices.Equal(current, previous) {
+			previous, changedAt = current, now
+		}
+		if now-changedAt >= shareQuietTime || now-startedAt >= shareTimeout {
+			c.finishCommand(nil)
+		} else {
+			c.environment.AfterFunc(sharePollInterval, pollShares)
+		}
+	}
+	pollShares()
+}
+
+// countOwnedByDomain returns how many addresses of span each domain owns, in the order of the epochs.
+func (c *poolCommand) countOwnedByDomain(span block.Span) []int {
+	epochs := c.node.Replica.Epochs()
+	counts := make([]int, len(epochs))
+	for record := range c.node.Replica.Ring().Ranges(span.Intersect(c.node.Replica.Ring().Span())) {
+		isOwner := func(newest *epoch.Epoch) bool { return newest.Domain == record.Owner.Domain }
+		if index := slices.IndexFunc(epochs, isOwner); index >= 0 {
+			counts[index] += record.Intersect(span).Count()
+		}
+	}
+	return counts
+}
+
+// RemovePool stops all allocations from a pool, and returns each of its ranges to the default pool once that has no
+// allocation of the pool. Until then, or while an owner does not answer, it fails and leaves the range draining.
+func (r *Runner) RemovePool(request api.PoolRemoval, done func(api.PoolChangeResult, error)) {
+	c := &poolCommand{Runner: r, Cancellation: request.Cancellation, name: request.Name, done: done}
+	if err := block.ValidatePoolName(c.name); err != nil {
+		c.finishCommand(api.NewError(api.InvalidRequest, "%v", err))
+		return
+	}
+	if err := r.Auditor.CheckReady(); err != nil {
+		c.finishCommand(err)
+		return
+	}
+	c.beginTransition(block.PoolChange{Step: block.StepDrain}, func() {
+		var ranges []block.PoolRange
+		if pool := r.node.Replica.Plan().FindPool(c.name); pool != nil {
+			ranges = pool.Ranges
+		}
+		c.result.WasAbsent = len(ranges) == 0
+		c.dropRanges(ranges)
+	})
+}
+
+func (c *poolCommand) dropRanges(ranges []block.PoolRange) {
+	if len(ranges) == 0 {
+		c.confirmLastStep(func() { c.finishCommand(c.checkHolders()) })
+		return
+	}
+	first, dropRest := ranges[0], func() { c.dropRanges(ranges[1:]) }
+	c.confirmRange(first, c.name, func(heldCount int) {
+		if heldCount > 0 {
+			dropRest()
+		} else {
+			c.requestStep(block.PoolChange{Step: block.StepDrop, Prefix: first.Prefix, Stamp: first.Stamp}, false, dropRest)
+		}
+	})
+}
+
+func (c *poolCommand) checkHolders() error {
+	if c.result.HeldCount == 0 {
+		return nil
+	}
+	var holders []string
+	for _, holder := range c.result.Holders {
+		container := cmp.Or(holder.Name, holder.AllocationID)
+		holders = append(holders, fmt.Sprintf("%s (%q on host %q)", holder.Address, container, holder.Host.Name))
+	}
+	return api.NewError(api.OperationFailed, "pool %q is draining: it gives no more addresses, but these are still allocated: %s; "+
+		"repeat the command once they are released, or restore the pool with `ringlet pool add`", c.name, formatList("%s", holders))
+}
+
+func (c *poolCommand) finishCommand(err error) {
+	c.result.Pools = view.DescribePools(c.node.Replica.Plan())
+	c.result.Holders = append([]api.ReservedHolder{}, c.result.Holders...)
+	c.done(c.result, err)
+}
