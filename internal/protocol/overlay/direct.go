@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -28,13 +30,44 @@ type directLinks struct {
 	findSeedEndpoint func(hostid.Node) string
 }
 
+// findRelayLink returns a link or dial to a host of a hub, or nil if the first few are unreachable.
+func (d *directLinks) findRelayLink() *link {
+	layout := d.getLayout()
+	for _, l := range slices.Concat(d.links.gossip, d.links.standing, d.links.direct) {
+		if l.isEstablished && layout.IsHub(l.peer.Site) {
+			return l
+		}
+	}
+	for _, hub := range layout.RankHubs(d.self.Site) {
+		path := walk{localHost: d.localHost, walkKey: walkKey{order: backward, site: hub, start: computeSitePosition(d.self.Site, 0)}}
+		for rank, relay := range path.iterateSuccessors() {
+			if rank == probeRankCount {
+				break
+			}
+			if relay.State != epoch.Active || d.observers.isUnreachable(relay.ID.Node) {
+				continue
+			}
+			if dial := findLink(d.links.direct, relay.ID.Node); dial != nil {
+				return dial
+			}
+			return d.dialDirectLink(relay.ID.Node)
+		}
+	}
+	return nil
+}
+
 // dialDirectLink returns a new link to target, or nil if its endpoint is unknown
-// or dials are congested.
+// or dials are congested. For a target in another spoke it prefers a link to a relay.
 func (d *directLinks) dialDirectLink(target hostid.Node) *link {
-	endpoint := d.findSeedEndpoint(target)
-	member := findMember(d.state.ListPeerEpochs(), target)
-	if member != nil {
-		endpoint = member.Endpoint
+	endpoint, expectsPath := d.findSeedEndpoint(target), false
+	if member := findMember(d.state.ListPeerEpochs(), target); member != nil {
+		endpoint, expectsPath = member.Endpoint, d.expectsPath(member)
+		if !expectsPath && d.state.Supports(replica.FeatureUnicastRounds) {
+			if relay := d.findRelayLink(); relay != nil {
+				d.countEvent("overlay.messages_through_relay")
+				return relay
+			}
+		}
 	}
 	if endpoint == "" {
 		return nil
@@ -47,7 +80,7 @@ func (d *directLinks) dialDirectLink(target hostid.Node) *link {
 	var l *link
 	l = d.links.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
 		d.budget.settleDial(l)
-		if err != nil && !errors.Is(err, errDialCanceled) && member != nil {
+		if err != nil && !errors.Is(err, errDialCanceled) && expectsPath {
 			d.observers.reportUnreachable(target)
 		}
 	})

@@ -386,6 +386,7 @@ func (f *fleet) measureTraffic(action func()) network.Traffic {
 			total.Bytes += current.machine.Sent.Bytes
 			total.Frames += current.machine.Sent.Frames
 			total.Dials += current.machine.Sent.Dials
+			total.Handshakes += current.machine.Sent.Handshakes
 		}
 		return total
 	}

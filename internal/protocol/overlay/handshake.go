@@ -14,11 +14,15 @@ import (
 
 const (
 	// maxGossipLinkCount limits the links that a host pushes to. The topology needs far fewer.
-	maxGossipLinkCount = 64
+	maxGossipLinkCount = 256
 	// maxInboundMemberCount limits the inbound links of purposeMember, and
 	// maxInboundJoinerCount those of purposeJoiner and of purposeSeed, each.
 	maxInboundMemberCount = 32
 	maxInboundJoinerCount = 7
+	// reservedLocalCount of the links of purposeSeed are for the host's own site.
+	reservedLocalCount = 2
+	// maxInboundSpokeCount replaces either limit for a host that may reach no other site.
+	maxInboundSpokeCount = 128
 	// maxPeerFieldBytes limits each text field of a hello.
 	maxPeerFieldBytes = 1024
 	// simultaneousDialWindow is the age up to which a link competes with a second
@@ -50,7 +54,7 @@ type handshaker struct {
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
-	request.IsLazy = l.isLazy
+	request.IsLazy, request.HasFailedRedirect = l.isLazy, l.hasFailedRedirect
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -88,7 +92,7 @@ func (h *hello) checkFields() error {
 // acceptLink replies with a hello, so that the dialer can state the reason for a
 // refusal from its own point of view. An older daemon gets only the reason.
 func (h *handshaker) acceptLink(l *link, request *hello) error {
-	l.endpoint, l.dialID = request.Peer.Endpoint, request.DialID
+	l.endpoint, l.dialID, l.hasFailedRedirect = request.Peer.Endpoint, request.DialID, request.HasFailedRedirect
 	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, h.state.Version()); err != nil {
 		return err
 	}
@@ -183,21 +187,64 @@ func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string
 	if !request.Purpose.isGossip() || h.links.findGossipLink(request.Peer.Node) != nil {
 		return false, ""
 	}
-	limit := maxInboundJoinerCount
-	if request.Purpose == purposeMember {
-		limit = maxInboundMemberCount
-	}
 	accepted := filterLinks(h.links.gossip, func(l *link) bool { return l.isInbound && l.purpose == request.Purpose })
-	if len(accepted) < limit {
-		return false, ""
+	switch request.Purpose {
+	case purposeMember:
+		isFull = h.isFullOfMembers(request, accepted)
+	case purposeJoiner:
+		isFull = len(accepted) >= maxInboundJoinerCount
+	default:
+		redirect = h.selectRedirect(request, accepted)
+		isFull = redirect != ""
 	}
-	h.countEvent("overlay.links_over_capacity")
-	if request.Purpose == purposeSeed {
-		key := cmp.Or(request.RedirectKey, h.environment.Random.Uint64())
-		computeRank := func(l *link) uint64 { return computePosition(l.peer.Node^hostid.Node(key), 0) }
-		redirect = slices.MinFunc(accepted, func(a, b *link) int { return cmp.Compare(computeRank(a), computeRank(b)) }).endpoint
+	if isFull {
+		h.countEvent("overlay.links_over_capacity")
 	}
-	return true, redirect
+	return isFull, redirect
+}
+
+// isFullOfMembers limits the uplinks of spokes separately, so that they displace no other link.
+func (h *handshaker) isFullOfMembers(request *hello, accepted []*link) bool {
+	isUplink := func(peer messaging.Peer) bool { return h.getLayout().IsHub(h.self.Site) && !h.getLayout().IsHub(peer.Site) }
+	count := len(filterLinks(accepted, func(l *link) bool { return isUplink(l.peer) == isUplink(request.Peer) }))
+	if isUplink(request.Peer) {
+		return count >= maxInboundSpokeCount
+	}
+	return count >= maxInboundMemberCount
+}
+
+// selectRedirect returns the endpoint of one of the accepted links, or "" if the host accepts the request.
+// It prefers the dialer's site. Once a dialer has reported a failed redirect, other sites than
+// that and the host's own may be spokes, so the host rather exceeds maxInboundJoinerCount.
+func (h *handshaker) selectRedirect(request *hello, accepted []*link) string {
+	listInSite := func(site string) []*link {
+		return filterLinks(accepted, func(l *link) bool { return l.peer.Site == site })
+	}
+	local := listInSite(h.self.Site)
+	reservedCount := max(0, reservedLocalCount-len(local))
+	if request.Peer.Site == h.self.Site {
+		if reservedCount > 0 || len(accepted) < maxInboundJoinerCount {
+			return ""
+		}
+	} else if len(accepted)+reservedCount < maxInboundJoinerCount {
+		return ""
+	}
+	mayHaveSpokes := request.HasFailedRedirect || slices.ContainsFunc(accepted, func(l *link) bool { return l.hasFailedRedirect })
+	candidates := listInSite(request.Peer.Site)
+	switch {
+	case len(candidates) > 0:
+	case mayHaveSpokes && len(accepted) < maxInboundMemberCount:
+		return ""
+	case mayHaveSpokes && len(local) > 0:
+		candidates = local
+	case mayHaveSpokes && len(accepted) < maxInboundSpokeCount:
+		return ""
+	default:
+		candidates = accepted
+	}
+	key := cmp.Or(request.RedirectKey, h.environment.Random.Uint64())
+	computeRank := func(l *link) uint64 { return computePosition(l.peer.Node^hostid.Node(key), 0) }
+	return slices.MinFunc(candidates, func(a, b *link) int { return cmp.Compare(computeRank(a), computeRank(b)) }).endpoint
 }
 
 func (h *handshaker) establishLink(l *link, remote *hello) {

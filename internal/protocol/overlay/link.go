@@ -38,11 +38,15 @@ type link struct {
 	dialID env.LinkID
 	// redirectKey is that of a dial's hello.
 	redirectKey uint64
+	// hasFailedRedirect is that of the dialer's hello.
+	hasFailedRedirect bool
 	// peer has only the expected Node, if any, before the handshake.
 	peer        messaging.Peer
 	peerCluster replica.ClusterID
 	// handleDialResult is called once, when an outbound handshake succeeds or fails.
 	handleDialResult func(reply *hello, err error)
+	// handleAcceptance, if not nil, is called before a dial's handshake, and may close the link.
+	handleAcceptance func()
 
 	// The stages of a link, in order. Only a dial has the first.
 	isAccepted, isUp, isEstablished, isClosed bool
@@ -187,6 +191,9 @@ func (t *linkTable) HandleDialAccepted(id env.LinkID) {
 	if l := t.byID[id]; l != nil {
 		l.isAccepted, l.acceptedAt = true, t.environment.Now()
 		t.recordRoundTrip(l)
+		if l.handleAcceptance != nil {
+			l.handleAcceptance()
+		}
 	}
 }
 

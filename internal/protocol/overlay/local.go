@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
@@ -22,6 +23,8 @@ type localHost struct {
 	unconfirmedPeers map[hostid.Node]bool
 	// expectedCluster is the only cluster that the host may join, or 0.
 	expectedCluster replica.ClusterID
+	// layout is nil after the epochs have changed.
+	layout *hubs.Layout
 	// resumeEnd is resumeDuration after the last pause of this process.
 	resumeEnd time.Duration
 }

@@ -187,7 +187,7 @@ func (o *Overlay) handleChange(change replica.Change) {
 	}
 	if change.Epoch != nil || change.Closures != nil {
 		o.standing.scheduleMaintenance()
-		o.topology.plan = nil
+		o.topology.handleTableChange(change)
 		o.seeds.scheduleSeedWatch()
 		o.maintenance.scheduleRun()
 	}

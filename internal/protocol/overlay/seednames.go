@@ -25,6 +25,8 @@ type seedName struct {
 	// node answered the last probe of the seed watch, and lastNode the last one that succeeded.
 	node, lastNode hostid.Node
 	isProbing      bool
+	// matchedNode is the member that leadsToMember found last.
+	matchedNode hostid.Node
 }
 
 func newSeedNames(transport env.Transport, endpoints []string) []*seedName {

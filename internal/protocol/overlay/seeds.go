@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
@@ -24,6 +25,8 @@ const (
 	// maxRedirectCount is far above the depth of a tree of 10,000 hosts.
 	maxRedirectCount = 16
 )
+
+var seedBackoff = backoff.Policy{Initial: handshakeRedialInterval, Limit: maxSeedRedialInterval}
 
 // seed is the host's path to one address of a configured seed: a link to the seed itself or,
 // after redirects, to a host that has such a path. A host that loses the link starts again at the seed.
@@ -81,6 +84,8 @@ type seedLinks struct {
 	// or to the last host of linkToReplacement, which dials again at replacementRetryAt.
 	contact            seed
 	replacementRetryAt time.Duration
+	// hasFailedRedirect means that a redirect has led to a silent machine, which may be in another spoke.
+	hasFailedRedirect bool
 	// watchTask starts the probes of seedwatch.go.
 	watchTask *env.Task
 	outage    outage
@@ -207,7 +212,7 @@ func (s *seedLinks) followPath(path *seed) {
 			path.isSelf = true
 		case result.isAccepted:
 			// A whole fleet may be dialing the same few seeds, and an overloaded seed fails the handshakes that it has paid for.
-			path.retryAt = path.dialedAt + s.environment.AddJitter(min(handshakeRedialInterval<<min(path.failureCount, 16), maxSeedRedialInterval))
+			path.retryAt = path.dialedAt + s.environment.AddJitter(seedBackoff.ComputeDelay(path.failureCount))
 			path.failureCount++
 			fallthrough
 		default:
@@ -218,8 +223,8 @@ func (s *seedLinks) followPath(path *seed) {
 	})
 }
 
-// dialSeed dials endpoint, follows its redirects, and calls done once.
-func (s *seedLinks) dialSeed(endpoint string, reason purpose, redirectKey uint64, done func(seedDial)) {
+// dialSeed dials seedEndpoint, follows its redirects, and calls done once.
+func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, redirectKey uint64, done func(seedDial)) {
 	var dialEndpoint func(endpoint string, redirectCount int)
 	dialEndpoint = func(endpoint string, redirectCount int) {
 		index := slices.IndexFunc(s.links.neighbors, func(peer messaging.Peer) bool { return peer.Endpoint == endpoint })
@@ -236,11 +241,16 @@ func (s *seedLinks) dialSeed(endpoint string, reason purpose, redirectKey uint64
 			}
 			if err != nil && redirectCount > 0 {
 				s.countEvent("overlay.redirects_failed")
+				if !dial.isAccepted && !s.hasFailedRedirect && s.environment.Now() >= dial.openedAt+env.DialTimeout {
+					s.hasFailedRedirect = true
+					s.dialSeed(seedEndpoint, reason, redirectKey, done)
+					return
+				}
 				err = fmt.Errorf("the seed is full and redirected this host to %s: %w", endpoint, err)
 			}
 			done(seedDial{reply: reply, err: err, redirectCount: redirectCount, isAccepted: dial.isAccepted || redirectCount > 0})
 		})
-		dial.redirectKey = redirectKey
+		dial.redirectKey, dial.hasFailedRedirect = redirectKey, s.hasFailedRedirect
 	}
-	dialEndpoint(endpoint, 0)
+	dialEndpoint(seedEndpoint, 0)
 }

@@ -35,23 +35,32 @@ type outage struct {
 
 // listWatchedSeeds returns the entries of --join that may not lead to a member.
 func (s *seedLinks) listWatchedSeeds() []*seedName {
-	watched := slices.DeleteFunc(slices.Clone(s.names), func(name *seedName) bool {
-		return name.endpoint == s.self.Endpoint || name.node == s.self.Node
+	return slices.DeleteFunc(slices.Clone(s.names), func(name *seedName) bool {
+		return name.endpoint == s.self.Endpoint || name.node == s.self.Node || s.leadsToMember(name)
 	})
-	for _, newest := range s.state.ListPeerEpochs() {
-		if slices.Contains(s.outage.sites, newest.Site) {
-			continue
-		}
-		for _, member := range newest.Members {
-			if len(watched) == 0 {
-				return nil
-			}
-			watched = slices.DeleteFunc(watched, func(name *seedName) bool {
-				return (member.Endpoint == name.endpoint && member.State != epoch.Fenced) || (member.ID.Node == name.node && member.State == epoch.Active)
-			})
+}
+
+// leadsToMember searches the member tables only if the last match no longer holds.
+func (s *seedLinks) leadsToMember(name *seedName) bool {
+	isMatch := func(member *epoch.Member) bool {
+		return member != nil && ((member.Endpoint == name.endpoint && member.State != epoch.Fenced) ||
+			(member.ID.Node == name.node && member.State == epoch.Active))
+	}
+	epochs := slices.DeleteFunc(slices.Clone(s.state.ListPeerEpochs()), func(newest *epoch.Epoch) bool {
+		return slices.Contains(s.outage.sites, newest.Site)
+	})
+	for _, newest := range epochs {
+		if slices.ContainsFunc(newest.ListNodeMembers(name.matchedNode), isMatch) {
+			return true
 		}
 	}
-	return watched
+	for _, newest := range epochs {
+		if index := slices.IndexFunc(newest.Members, isMatch); index >= 0 {
+			name.matchedNode = newest.Members[index].ID.Node
+			return true
+		}
+	}
+	return false
 }
 
 // scheduleSeedWatch runs after the result of listWatchedSeeds may have changed.
@@ -76,7 +85,7 @@ func (s *seedLinks) computeWatchWindow() time.Duration {
 // recordOutage runs in each maintenance. silentCount is the total of the local walks.
 func (s *seedLinks) recordOutage(current *maintenanceRun, silentCount int) {
 	previous, previousWindow := s.outage, s.computeWatchWindow()
-	s.outage = outage{sites: current.unreachableSites, silentCount: silentCount / cycleCount}
+	s.outage = outage{sites: slices.Concat(current.unreachableSites, current.lostSpokes), silentCount: silentCount / cycleCount}
 	s.outage.hasLostSeed = slices.ContainsFunc(s.names, func(name *seedName) bool {
 		passed := current.contacts[name.lastNode]
 		return passed != nil && passed.failure != nil

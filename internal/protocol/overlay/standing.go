@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
@@ -21,7 +23,7 @@ const (
 	maxStandingHandshakeCount = 8
 )
 
-// standingLinks keeps a link to each target of messaging.StandingLinks.
+// standingLinks keeps a link to each target of messaging.StandingLinks, except from one spoke to another.
 type standingLinks struct {
 	*localHost
 	links     *linkTable
@@ -85,14 +87,14 @@ func (s *standingLinks) maintainLinks() {
 			s.task.ScheduleWithin(minStandingBackoff)
 			break
 		}
-		if member := findMember(s.state.ListPeerEpochs(), target.node); member != nil {
+		if member := findMember(s.state.ListPeerEpochs(), target.node); member != nil && s.expectsPath(member) {
 			handshakeCount++
-			s.dialTarget(target, member.Endpoint)
+			s.dialTarget(target, member)
 		}
 	}
 }
 
-func (s *standingLinks) dialTarget(target *standingTarget, endpoint string) {
+func (s *standingLinks) dialTarget(target *standingTarget, member *epoch.Member) {
 	now, limit := s.environment.Now(), maxStandingBackoff
 	if previous := target.outbound; previous != nil && previous.isAccepted {
 		limit = maxAcceptedStandingBackoff
@@ -100,10 +102,10 @@ func (s *standingLinks) dialTarget(target *standingTarget, endpoint string) {
 	if now-target.dialedAt > 2*maxAcceptedStandingBackoff {
 		target.backoff = 0
 	}
-	target.backoff = min(max(2*target.backoff, minStandingBackoff), limit)
+	target.backoff = backoff.Policy{Initial: minStandingBackoff, Limit: limit}.ComputeNextDelay(target.backoff)
 	target.dialedAt, target.retryAt = now, now+s.environment.AddJitter(target.backoff)
 	s.environment.Counters.Increment("overlay.standing_dials")
-	target.outbound = s.links.dialLink(endpoint, target.node, purposeStanding, func(_ *hello, err error) {
+	target.outbound = s.links.dialLink(member.Endpoint, target.node, purposeStanding, func(_ *hello, err error) {
 		if err != nil && !errors.Is(err, errDialCanceled) && !errors.Is(err, errPeerFull) {
 			s.observers.reportUnreachable(target.node)
 		}

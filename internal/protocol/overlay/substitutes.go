@@ -102,7 +102,7 @@ func (s *substituteGateways) handleAnswer(from hostid.Node, answer *gatewayReque
 
 // drawMember returns a random unfenced member of site other than this host, or nil.
 func (s *substituteGateways) drawMember(site string) *epoch.Member {
-	path := walk{epochs: s.state.ListPeerEpochs(), site: site, start: s.environment.Random.Uint64(), excluded: s.self.Node}
+	path := walk{localHost: s.localHost, walkKey: walkKey{site: site, start: s.environment.Random.Uint64()}}
 	for _, next := range path.iterateSuccessors() {
 		return next.Member
 	}

@@ -8,9 +8,13 @@ import (
 	"ringlet/internal/core/env"
 )
 
-// sweepSilentCount is the number of silent members on its local walks at which a
-// host without gossip links starts a sweep.
-const sweepSilentCount = 18
+const (
+	// sweepSilentCount is the number of silent members on its local walks at which a
+	// host without gossip links starts a sweep.
+	sweepSilentCount = 18
+	// maxSweepDialCount is the number of dials after which the search continues at the scan rate.
+	maxSweepDialCount = 2048
+)
 
 var errSweepTimeout = errors.New("the machine did not accept the connection in time")
 
@@ -20,7 +24,7 @@ var errSweepTimeout = errors.New("the machine did not accept the connection in t
 // timeout, so a sweep adds at most one dial per member and isolation.
 func (t *topology) sweepContacts(current *maintenanceRun) {
 	untried := slices.DeleteFunc(slices.Clone(current.due), func(due *contact) bool { return due.retryAt != env.DistantPast })
-	if len(untried) == 0 {
+	if len(untried) == 0 || t.sweepDialCount >= maxSweepDialCount {
 		return
 	}
 	slices.SortStableFunc(untried, func(a, b *contact) int { return cmp.Compare(a.rank, b.rank) })
@@ -33,6 +37,7 @@ func (t *topology) sweepContacts(current *maintenanceRun) {
 	}
 	for _, due := range untried[:max(0, min(len(untried), maxScanConcurrency-len(t.links.byID)))] {
 		t.countEvent("overlay.sweep_dials")
+		t.sweepDialCount++
 		t.dialContact(due)
 	}
 	current.due = slices.DeleteFunc(current.due, func(due *contact) bool { return due.dial != nil })

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 // A host follows each walk up to the first member that it can reach, and keeps
@@ -18,7 +19,9 @@ import (
 // sites, and some dial crosses the cut as soon as it heals.
 const (
 	// maintenanceInterval is the least time between two runs of maintainTopology.
+	// contactInterval adds to it for each contact, so a search takes a bounded share of a processor.
 	maintenanceInterval = 25 * time.Millisecond
+	contactInterval     = 10 * time.Microsecond
 	// redialInterval is the time from the start of a dial to the next one. It does not grow.
 	redialInterval = 800 * time.Millisecond
 	// handshakeRedialInterval applies instead after a dial that was accepted and then failed.
@@ -39,9 +42,8 @@ const (
 	minScanRate       = 32
 	scanRatePerMember = 8
 	maxScanRate       = 512
-	// The limit on scan dials in progress halves with each slow handshake. A dial
-	// across a cut costs one packet, but one that is accepted costs both hosts a
-	// handshake, so an overloaded fleet must not answer timeouts with more dials.
+	// The limit on scan dials in progress halves with each slow handshake, so
+	// an overloaded fleet does not answer timeouts with more dials.
 	minScanConcurrency = 4
 	maxScanConcurrency = 512
 	// unreachableSiteDialCount is what each request for a substitute gateway takes from the
@@ -53,8 +55,12 @@ const (
 	// replacement is synchronized and replies on their reverse path get through.
 	surplusLinkDelay = 2 * time.Second
 	// A member turns to the seeds after a random delay of up to seedDelayPerMember for each
-	// member. If all need them at once, as after a power loss, at most 100 a second do.
+	// member, or maxSeedDelay. After a power loss, the member tables connect most hosts sooner.
 	seedDelayPerMember = 10 * time.Millisecond
+	maxSeedDelay       = 10 * time.Second
+	// probeRankCount is the number of members of each hub that an uplink tries while another hub may answer.
+	probeRankCount = 4
+	allRanks       = math.MaxInt
 )
 
 // topology dials the gossip links that the member tables prescribe.
@@ -68,12 +74,15 @@ type topology struct {
 	// endRemoteLaziness makes a link to another site push.
 	endRemoteLaziness func(l *link)
 
-	// plan is nil after the epochs have changed.
-	plan *plan
+	// plan is outdated after the epochs have changed.
+	plan          *plan
+	isPlanCurrent bool
 	// contacts has an entry for each member that the last maintenance visited.
 	contacts map[hostid.Node]*contact
 	// scanCredit is the number of scan dials that may start now.
 	scanCredit float64
+	// sweepDialCount is the number of sweep dials since the host had a gossip link.
+	sweepDialCount int
 	// needsSeeds means that the member tables did not connect the host at the last maintenance.
 	needsSeeds bool
 	seedsDueAt time.Duration
@@ -84,13 +93,15 @@ type maintenanceTimer struct {
 	*localHost
 	task      *env.Task
 	lastRunAt time.Duration
+	// contactCount is the number of members that the last run has visited.
+	contactCount int
 }
 
 func (m *maintenanceTimer) scheduleRun() { m.scheduleRunAt(env.DistantPast) }
 
 func (m *maintenanceTimer) scheduleRunAt(deadline time.Duration) {
 	if m.self.Node != 0 {
-		deadline = max(deadline, m.lastRunAt+maintenanceInterval)
+		deadline = max(deadline, m.lastRunAt+maintenanceInterval+time.Duration(m.contactCount)*contactInterval)
 		m.task.ScheduleWithin(max(0, deadline-m.environment.Now()))
 	}
 }
@@ -130,8 +141,10 @@ type maintenanceRun struct {
 	required []*link
 	// hasUnreachableSite means that a walk has met failures and found no link.
 	hasUnreachableSite bool
-	// unreachableSites lists the sites of such gateway walks.
+	// unreachableSites lists the sites of such gateway walks and uplinks.
 	unreachableSites []string
+	// lostSpokes lists those of the downlinks. They need no substitute, because a spoke tries other hosts itself.
+	lostSpokes []string
 }
 
 // walkResult describes how far a walk went.
@@ -142,15 +155,24 @@ type walkResult struct {
 	hasFailure bool
 	// isUnreachable means that the walk has met failures and found no link.
 	isUnreachable bool
+	// mayConnect means that the walk ends at a dial that has not failed.
+	mayConnect bool
 	// distance is the length of the arc, from the start, that has no responsive member.
 	distance uint64
+}
+
+func (t *topology) handleTableChange(change replica.Change) {
+	t.layout, t.isPlanCurrent = nil, false
+	if t.plan != nil {
+		t.plan.handleTableChange(change)
+	}
 }
 
 // maintainTopology opens the gossip links that the host needs and closes the
 // others. It schedules itself again only while a link is missing or surplus.
 func (t *topology) maintainTopology() {
-	if t.plan == nil {
-		t.plan = buildPlan(t.state.ListPeerEpochs(), t.self)
+	if !t.isPlanCurrent {
+		t.plan, t.isPlanCurrent = t.buildPlan(t.plan), true
 	}
 	now := t.environment.Now()
 	current := &maintenanceRun{now: now, elapsed: now - t.maintenance.lastRunAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
@@ -174,20 +196,22 @@ func (t *topology) maintainTopology() {
 		t.seeds.linkToUnlistedSeeds(current)
 	}
 	t.scanCredit -= float64(min(unreachableSiteDialCount*t.substitutes.maintainSubstitutes(current), minScanRate))
-	if len(t.links.gossip) == 0 && silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
+	if len(t.links.gossip) > 0 {
+		t.sweepDialCount = 0
+	} else if silentCount >= sweepSilentCount && t.links.countSlowHandshakes() == 0 {
 		t.sweepContacts(current)
 	}
 	t.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
 	t.releaseSurplusLinks(current)
 	t.cancelSurplusDials(current)
-	t.contacts = current.contacts
+	t.contacts, t.maintenance.contactCount = current.contacts, len(current.contacts)
 }
 
 // areSeedsDue reports whether areNeeded has been true for this host's random delay.
 func (t *topology) areSeedsDue(areNeeded bool) bool {
 	now := t.environment.Now()
 	if areNeeded && !t.needsSeeds {
-		t.seedsDueAt = now + t.environment.DrawDelay(seedDelayPerMember*time.Duration(t.state.CountMembers()))
+		t.seedsDueAt = now + t.environment.DrawDelay(min(seedDelayPerMember*time.Duration(t.state.CountMembers()), maxSeedDelay))
 	}
 	if t.needsSeeds = areNeeded; areNeeded && now < t.seedsDueAt {
 		t.maintenance.scheduleRunAt(t.seedsDueAt)
@@ -201,39 +225,85 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 	var results [cycleCount]walkResult
 	hasSuccessor, hasLostAllLinks := false, len(t.links.gossip) == 0 && walks.member != nil
 	for index, local := range walks.local {
-		results[index] = t.followWalk(current, local, false)
+		results[index] = t.followWalk(current, local, false, allRanks)
 		silentCount += results[index].silentCount
 		hasSuccessor = hasSuccessor || results[index].isConnected
 		hasLostAllLinks = hasLostAllLinks && results[index].hasFailure
+		current.hasUnreachableSite = current.hasUnreachableSite || results[index].isUnreachable
 	}
-	// An isolated host tries the other sites before it has scanned all of its own.
-	isIsolated := hasLostAllLinks || (!hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64))
+	isGateway := func(path *walk) bool {
+		return path.start-walks.local[path.cycleIndex].start <= results[path.cycleIndex].distance
+	}
 	for _, gateway := range walks.gateways {
-		if index := gateway.cycleIndex; gateway.start-walks.local[index].start <= results[index].distance {
-			current.unreachableSites = append(current.unreachableSites, t.followSites(current, gateway, hasLostAllLinks)...)
+		if isGateway(gateway) && t.followWalk(current, gateway, hasLostAllLinks, allRanks).isUnreachable {
+			current.unreachableSites = append(current.unreachableSites, gateway.site)
+		}
+	}
+	for _, downlink := range walks.downlinks {
+		if isGateway(downlink) && t.followWalk(current, downlink, hasLostAllLinks, allRanks).isUnreachable {
+			current.lostSpokes = append(current.lostSpokes, downlink.site)
+		}
+	}
+	for _, candidates := range walks.uplinks {
+		if isGateway(candidates[0]) {
+			current.unreachableSites = append(current.unreachableSites, t.followUplink(current, candidates, hasLostAllLinks)...)
 		}
 	}
 	slices.Sort(current.unreachableSites)
 	current.unreachableSites = slices.Compact(current.unreachableSites)
-	if isIsolated || t.needsEverySite() {
-		for _, remote := range walks.remote {
-			remote.isLazy = walks.member != nil && !isIsolated
-			t.followSites(current, remote, hasLostAllLinks)
-		}
+	current.hasUnreachableSite = current.hasUnreachableSite || len(current.unreachableSites)+len(current.lostSpokes) > 0
+	// An isolated host tries other hosts before it has scanned all of its own site.
+	isIsolated := hasLostAllLinks || (!hasSuccessor && (silentCount > priorityRankCount*len(walks.local) || results[0].distance == math.MaxUint64))
+	t.followRemoteWalks(current, isIsolated, hasLostAllLinks)
+	if !hasSuccessor && silentCount >= sweepSilentCount {
+		t.followWalk(current, walks.nearby, true, allRanks)
 	}
 	return silentCount
 }
 
-// followSites follows path, and its fallbacks up to the first site that is not unreachable.
-func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure bool) (unreachableSites []string) {
-	for ; path != nil; path = path.fallback {
-		result := t.followWalk(current, path, hasFailure)
+// followRemoteWalks follows the walks from the host's own position through other sites, if it needs them.
+// An isolated member of a spoke does not, because it is a gateway.
+func (t *topology) followRemoteWalks(current *maintenanceRun, isIsolated, hasFailure bool) {
+	walks, isInHub := t.plan, t.getLayout().IsHub(t.self.Site)
+	if isIsolated && !isInHub && walks.member == nil {
+		unreachableSites := t.followUplink(current, walks.remoteHubs, hasFailure)
+		current.hasUnreachableSite = current.hasUnreachableSite || len(unreachableSites) > 0
+	}
+	if isIsolated = isIsolated && isInHub; !isIsolated && !t.needsEverySite() {
+		return
+	}
+	mayConnect := false
+	for _, remote := range slices.Concat(walks.remoteHubs, walks.remoteSpokes) {
+		remote.isLazy = walks.member != nil && !isIsolated
+		result := t.followWalk(current, remote, hasFailure, allRanks)
+		mayConnect = mayConnect || result.isConnected || result.mayConnect
+		isExpected := t.getLayout().ExpectsPath(t.self.Site, remote.site)
+		current.hasUnreachableSite = current.hasUnreachableSite || (result.isUnreachable && isExpected)
+	}
+	if isIsolated && !mayConnect {
+		t.followWalk(current, walks.spokeCycles[0], hasFailure, allRanks)
+	}
+}
+
+// followUplink links to the first hub whose first members answer. Otherwise it scans all
+// hubs, links to other spokes meanwhile, and returns the hubs that are unreachable.
+func (t *topology) followUplink(current *maintenanceRun, candidates uplink, hasFailure bool) (unreachableSites []string) {
+	for _, path := range candidates {
+		if result := t.followWalk(current, path, hasFailure, probeRankCount); result.isConnected || result.mayConnect {
+			return nil
+		}
+	}
+	for _, path := range candidates {
+		result := t.followWalk(current, path, hasFailure, allRanks)
+		if result.isConnected {
+			return nil
+		}
 		if result.isUnreachable {
 			unreachableSites = append(unreachableSites, path.site)
 		}
-		if mayConnect := !result.hasFailure && result.distance < math.MaxUint64; result.isConnected || mayConnect {
-			break
-		}
+	}
+	for _, path := range t.plan.spokeCycles {
+		t.followWalk(current, path, hasFailure, allRanks)
 	}
 	return unreachableSites
 }
@@ -242,11 +312,14 @@ func (t *topology) followSites(current *maintenanceRun, path *walk, hasFailure b
 // members it tries n² others at once, so one failure costs one dial, and a long
 // gap is crossed in a few steps. Until a silent member's link or dial has
 // failed, the walk passes at most priorityRankCount dials in progress. hasFailure
-// makes such a failure on another walk count.
-func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bool) walkResult {
+// makes such a failure on another walk count. The walk ends after rankCount members.
+func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bool, rankCount int) walkResult {
 	result := walkResult{distance: math.MaxUint64}
 	untriedCount, slowCount, replacedCount := 0, 0, 0
 	for rank, next := range path.iterateSuccessors() {
+		if rank == rankCount {
+			break
+		}
 		visited := t.visitMember(current, next.Member, rank)
 		if visited.rank == rank {
 			visited.walk = path
@@ -264,6 +337,8 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 		hasSlowDial := visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay
 		switch {
 		case isLast:
+			// A full hub is no reason for a joiner to turn to the spokes.
+			result.mayConnect = t.plan.member == nil
 		case visited.failure != nil || hasSlowDial:
 			if visited.isSilent() {
 				result.silentCount++
@@ -274,12 +349,14 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 			}
 			if visited.failure == nil {
 				slowCount++
+				result.mayConnect = result.mayConnect || !visited.isSilent()
 				isLast = !hasFailure && slowCount > priorityRankCount
 			}
 		default:
 			result.distance = min(result.distance, next.distance)
 			untriedCount++
-			isLast = !hasFailure || untriedCount >= result.silentCount*result.silentCount
+			isLast = !hasFailure || untriedCount >= min(result.silentCount*result.silentCount, maxScanConcurrency)
+			result.mayConnect = result.mayConnect || result.silentCount <= priorityRankCount
 		}
 		if isLast {
 			result.distance = min(result.distance, next.distance)
@@ -288,7 +365,6 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 	}
 	isWalkExhausted := result.silentCount+replacedCount > priorityRankCount || result.distance == math.MaxUint64
 	result.isUnreachable = (hasFailure || replacedCount > 0) && !result.isConnected && isWalkExhausted
-	current.hasUnreachableSite = current.hasUnreachableSite || result.isUnreachable
 	result.hasFailure = hasFailure
 	return result
 }
@@ -364,17 +440,6 @@ func (t *topology) dialContact(target *contact) {
 	target.retryAt = t.environment.Now() + t.environment.AddJitter(redialInterval)
 	var dial *link
 	dial = t.links.dialLink(target.member.Endpoint, node, reason, func(reply *hello, err error) {
-		if err == nil && target.failure != nil {
-			if dial.openedAt < target.walk.linkedAt {
-				// A heal completes all redials of a walk at once, and both ends of each would pull the same records.
-				t.countEvent("overlay.concurrent_links_closed")
-				t.links.releaseLink(dial)
-				target.dial = nil
-				t.maintenance.scheduleRun()
-				return
-			}
-			target.walk.linkedAt = t.environment.Now()
-		}
 		if errors.Is(err, errDialCanceled) {
 			err = nil
 		}
@@ -391,14 +456,34 @@ func (t *topology) dialContact(target *contact) {
 			target.dial, target.failure = nil, err
 		}
 		t.maintenance.scheduleRun()
-		if err != nil && !errors.Is(err, errPeerFull) {
+		if err != nil && !errors.Is(err, errPeerFull) && t.expectsPath(target.member) {
 			t.observers.reportUnreachable(node)
 		}
 	})
 	target.dial, dial.isLazy = dial, target.walk.isLazy
+	if !target.wasAccepted && (target.failure != nil || target.rank >= priorityRankCount) {
+		dial.handleAcceptance = func() { t.admitHandshake(target, dial) }
+	}
 	if target.failure != nil && len(t.contacts) <= maxSparseContactCount {
 		t.maintenance.scheduleRunAt(dial.openedAt + overlapInterval)
 	}
+}
+
+// admitHandshake lets a walk start one handshake at a time. A dial across a cut
+// costs one packet, but after a heal all of them are accepted at once, and only one is needed.
+func (t *topology) admitHandshake(target *contact, dial *link) {
+	now, other := t.environment.Now(), target.walk.handshake
+	isBusy := other != nil && !other.isClosed && now < other.acceptedAt+slowHandshakeTime+2*(other.acceptedAt-other.openedAt)
+	if !isBusy {
+		target.walk.handshake = dial
+		return
+	}
+	t.countEvent("overlay.handshakes_avoided")
+	t.links.releaseLink(dial)
+	if target.dial == dial {
+		target.dial = nil
+	}
+	t.maintenance.scheduleRun()
 }
 
 // releaseSurplusLinks closes the outbound links that have not been required for

@@ -79,6 +79,8 @@ type hello struct {
 	RedirectKey uint64 `cbor:"13,keyasint,omitempty"`
 	// IsLazy asks the acceptor for no pushes until a summary of the dialer is not lazy.
 	IsLazy bool `cbor:"14,keyasint,omitempty"`
+	// HasFailedRedirect asks a full acceptor to redirect only to the site of either host, or else to accept the link.
+	HasFailedRedirect bool `cbor:"15,keyasint,omitempty"`
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`

@@ -23,8 +23,14 @@ func (n *Network) AddDepot(site string, kilobitsPerSecond int) {
 	n.depots[index] = &depot{kilobitsPerSecond: kilobitsPerSecond}
 }
 
-// HasRoute reports whether two machines reach each other without a fault.
-func (n *Network) HasRoute(from, to *Machine) bool {
+// RemoveDepots lets all sites reach each other, without a limit on the rate.
+func (n *Network) RemoveDepots() {
+	clear(n.depots)
+	n.UpdateLinks()
+}
+
+// hasRoute reports whether two machines reach each other without a fault.
+func (n *Network) hasRoute(from, to *Machine) bool {
 	return from.siteIndex == to.siteIndex || n.depots[from.siteIndex] == nil || n.depots[to.siteIndex] == nil
 }
 

@@ -153,7 +153,7 @@ func (n *Network) UpdateLinks() {
 }
 
 func (n *Network) canDeliver(from, to *Machine) bool {
-	return from.isPowered && to.isPowered && n.HasRoute(from, to) && (n.isBlocked == nil || from == to || !n.isBlocked(from, to))
+	return from.isPowered && to.isPowered && n.hasRoute(from, to) && (n.isBlocked == nil || from == to || !n.isBlocked(from, to))
 }
 
 func (n *Network) canExchange(first, second *Machine) bool {

@@ -40,6 +40,7 @@ type run struct {
 	hasLostHosts  bool
 	traps         []*messageTrap
 	isHealed      bool
+	hasDepots     bool
 	images        map[*simulator.Host]disk.Image
 	latestReclaim *simulator.Call[[]membership.HostReport]
 }
@@ -62,13 +63,24 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r.createHosts()
 	r.injectFaults()
 	r.healFaults()
+	if r.hasDepots {
+		r.AfterFunc(layoutCheckInterval, r.connectDepotsIfHubHasShrunk)
+	}
 	r.requireRecovery()
 	r.survivor.Counters.Increment(fmt.Sprintf("schedule.version_%d_to_%d", r.options.FoundingVersion, r.survivor.Node.Replica.Version()))
 	return result
 }
 
 func (r *run) createHosts() {
-	for index := range r.hostCount {
+	depotFounderSites := r.drawDepots()
+	for _, site := range depotFounderSites {
+		r.configureHost(r.AddHost(site))
+	}
+	r.hasDepots = depotFounderSites != nil
+	if r.hasDepots {
+		r.Hosts[0].Counters.Increment("schedule.depots")
+	}
+	for index := len(r.Hosts); index < r.hostCount; index++ {
 		site := r.sites[0]
 		if index > r.options.MaxVoterCount {
 			site = r.drawSite()
