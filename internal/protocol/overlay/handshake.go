@@ -54,7 +54,7 @@ type handshaker struct {
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
-	request.IsLazy, request.HasFailedRedirect = l.isLazy, l.hasFailedRedirect
+	request.IsLazy, request.HasFailedRedirect, request.IsUnsynced = l.isLazy, l.hasFailedRedirect, l.isUnsynced
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -104,6 +104,7 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 	l.announcedCluster = reply.Cluster
 	// A rebooted member may be looking for its original, which must answer even if its disk has failed. The reply promises nothing.
 	l.isUnsynced = request.Purpose == purposeProbe && request.Cluster != 0 && !request.Boot.IsConfirmed()
+	l.isUnsynced = l.isUnsynced || request.IsUnsynced
 	h.links.sendFrame(l, encodeFrame(frameHello, reply))
 	if err := h.checkCompatibility(request); err != nil {
 		return err
@@ -205,7 +206,9 @@ func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string
 
 // isFullOfMembers limits the uplinks of spokes separately, so that they displace no other link.
 func (h *handshaker) isFullOfMembers(request *hello, accepted []*link) bool {
-	isUplink := func(peer messaging.Peer) bool { return h.getLayout().IsHub(h.self.Site) && !h.getLayout().IsHub(peer.Site) }
+	isUplink := func(peer messaging.Peer) bool {
+		return h.getLayout().IsHub(h.self.Site) && !h.getLayout().IsHub(peer.Site)
+	}
 	count := len(filterLinks(accepted, func(l *link) bool { return isUplink(l.peer) == isUplink(request.Peer) }))
 	if isUplink(request.Peer) {
 		return count >= maxInboundSpokeCount

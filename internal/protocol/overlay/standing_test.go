@@ -76,3 +76,17 @@ func TestUnsyncedMessagePassesHungDisk(t *testing.T) {
 	assert.Equal(t, []delivery{{sender.peer.Node, nonCausalKind, 2}}, receiver.deliveries)
 	assert.Zero(t, receiver.state.Flags()&replica.ImportComplete)
 }
+
+func TestUnsyncedMessageReachesAHostWhoseDiskHasFailed(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 2)
+	sender, receiver := f.hosts[0], f.hosts[1]
+	receiver.disk.SyncLatency = 0
+	receiver.disk.SetBroken(true)
+	require.NoError(t, receiver.state.SetFlags(replica.ImportComplete, replica.Local))
+	for value := range 20 {
+		sender.SendUnsynced(receiver.peer.Node, nonCausalKind, value)
+		f.runFor(time.Second)
+	}
+	assert.Len(t, receiver.deliveries, 20)
+}

@@ -19,7 +19,7 @@ import (
 // sites, and some dial crosses the cut as soon as it heals.
 const (
 	// maintenanceInterval is the least time between two runs of maintainTopology.
-	// contactInterval adds to it for each contact, so a search takes a bounded share of a processor.
+	// It is at least contactInterval for each contact, so a search takes a bounded share of a processor.
 	maintenanceInterval = 25 * time.Millisecond
 	contactInterval     = 10 * time.Microsecond
 	// redialInterval is the time from the start of a dial to the next one. It does not grow.
@@ -101,7 +101,7 @@ func (m *maintenanceTimer) scheduleRun() { m.scheduleRunAt(env.DistantPast) }
 
 func (m *maintenanceTimer) scheduleRunAt(deadline time.Duration) {
 	if m.self.Node != 0 {
-		deadline = max(deadline, m.lastRunAt+maintenanceInterval+time.Duration(m.contactCount)*contactInterval)
+		deadline = max(deadline, m.lastRunAt+max(maintenanceInterval, time.Duration(m.contactCount)*contactInterval))
 		m.task.ScheduleWithin(max(0, deadline-m.environment.Now()))
 	}
 }

@@ -81,6 +81,8 @@ type hello struct {
 	IsLazy bool `cbor:"14,keyasint,omitempty"`
 	// HasFailedRedirect asks a full acceptor to redirect only to the site of either host, or else to accept the link.
 	HasFailedRedirect bool `cbor:"15,keyasint,omitempty"`
+	// IsUnsynced asks the acceptor to reply without waiting for its log, whose failure would end the link.
+	IsUnsynced bool `cbor:"16,keyasint,omitempty"`
 
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
