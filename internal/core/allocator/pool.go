@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hold"
 )
@@ -66,7 +67,7 @@ func (a *Allocator) checkPool(name string) error {
 	}
 	switch pool := a.Plan().FindPool(name); {
 	case pool == nil:
-		return fmt.Errorf("%w: there is no pool %q; `ringlet pool list` lists them", ErrPoolRefused, name)
+		return advice.CauseUnknownPool.Errorf("%w: there is no pool %q", ErrPoolRefused, name)
 	case !pool.PermitsSite(a.site):
 		return fmt.Errorf("%w: pool %q is for site %q, and this host is in site %q", ErrPoolRefused, name, pool.Site, a.site)
 	case pool.HasState(block.RangeActive):
@@ -108,8 +109,7 @@ func explainChangingRange(pool *block.Pool, listed block.PoolRange) error {
 	if listed.State == block.RangeDraining {
 		return fmt.Errorf("%w: cidr %s of pool %q is being removed", ErrPoolRefused, listed.Prefix, pool.Name)
 	}
-	return fmt.Errorf("%w: cidr %s of pool %q is pending until `ringlet pool add` has succeeded",
-		ErrPoolPending, listed.Prefix, pool.Name)
+	return advice.CausePoolUnfinished.Errorf("%w: cidr %s of pool %q is pending", ErrPoolPending, listed.Prefix, pool.Name)
 }
 
 // matchPool returns an error unless a repeated request may have the address of allocation. A container

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
@@ -55,7 +56,7 @@ func (r *Runner) checkPoolSite(request api.PoolAddition) error {
 	if request.Site == "" || slices.ContainsFunc(r.node.Replica.Epochs(), isNamed) {
 		return nil
 	}
-	return api.NewError(api.InvalidRequest, "the cluster has no site %.100q; `ringlet status` lists its sites", request.Site)
+	return api.NewError(api.InvalidRequest, "%s", advice.CauseUnknownSite.Explainf("the cluster has no site %.100q", request.Site))
 }
 
 // beginTransition waits for a revision of its own, which invalidates the proposal of any interrupted command.
@@ -200,8 +201,8 @@ func (c *poolCommand) checkHolders() error {
 		container := cmp.Or(holder.Name, holder.AllocationID)
 		holders = append(holders, fmt.Sprintf("%s (%q on host %q)", holder.Address, container, holder.Host.Name))
 	}
-	return api.NewError(api.OperationFailed, "pool %q is draining: it gives no more addresses, but these are still allocated: %s; "+
-		"repeat the command once they are released, or restore the pool with `ringlet pool add`", c.name, formatList("%s", holders))
+	return advice.CausePoolInUse.Errorf("pool %q is draining: it gives no more addresses, but these are still allocated: %s",
+		c.name, formatList("%s", holders))
 }
 
 func (c *poolCommand) finishCommand(err error) {

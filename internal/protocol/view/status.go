@@ -47,8 +47,8 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	}
 	for _, pool := range status.Pools {
 		if pool.IsChanging() {
-			overview.Notices = append(overview.Notices, fmt.Sprintf(
-				"pool %q has a pending or draining CIDR, which no request gets; repeat `ringlet pool add` or `ringlet pool remove`", pool.Name))
+			overview.Notices = append(overview.Notices,
+				advice.CausePoolUnfinished.Explainf("pool %q has a pending or draining CIDR, which no request gets", pool.Name))
 		}
 	}
 	for _, record := range host.Membership.PendingExports() {
