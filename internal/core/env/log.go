@@ -78,5 +78,8 @@ func (l *Log) FindOldestUnsynced() (sequence uint64, found bool) {
 	return 0, false
 }
 
+// GetLastSequence returns the sequence number of the last entry that was added through l.
+func (l *Log) GetLastSequence() uint64 { return l.last }
+
 // Barrier returns the sequence number that must be durable before output leaves the host.
 func (l *Log) Barrier() uint64 { return l.barrier }

@@ -53,9 +53,15 @@ type Transition struct {
 	LastAnswered, LastEligible uint32
 }
 
-// ChangesNothing reports whether the delta changes no member, voter, range or plan.
+// ChangesNothing reports whether the delta, which may be nil, changes no member, voter, range or plan.
 func (d *Delta) ChangesNothing() bool {
-	return len(d.Transitions)+len(d.Removed)+len(d.Added)+len(d.Records)+len(d.Voters) == 0 && d.Plan == nil
+	return d != nil && len(d.Transitions)+len(d.Removed)+len(d.Added)+len(d.Records)+len(d.Voters) == 0 && d.Plan == nil
+}
+
+// HasOnlyJoins reports whether the delta, which may be nil, adds active members, and changes no other member and no voter.
+func (d *Delta) HasOnlyJoins() bool {
+	return d != nil && len(d.Added) > 0 && len(d.Transitions)+len(d.Removed)+len(d.Voters)+len(d.Gaps) == 0 &&
+		(d.KeepsBoots || len(d.Boots) == 0) && !slices.ContainsFunc(d.Added, func(row *Member) bool { return row.State != Active })
 }
 
 // ComputeDelta returns the delta from e to its successor next.

@@ -32,7 +32,9 @@ type domainTable struct {
 	*process
 	freezer *freezer
 
-	byID         map[hostid.Domain]*domain
+	byID map[hostid.Domain]*domain
+	// voting lists, sorted, the domains whose newest epoch has this host as a voter.
+	voting       []hostid.Domain
 	createDomain func(hostid.Domain) *domain
 }
 
@@ -46,12 +48,13 @@ func (t *domainTable) findCurrentDomain(message header) *domain {
 	return t.getDomain(message.Domain)
 }
 
-func (d *domain) applyEpoch(isUnchanged bool) {
+// applyEpoch follows each new epoch. delta is nil if the host has not derived it from its predecessor.
+func (d *domain) applyEpoch(delta *epoch.Delta) {
 	d.coordinator.stopRound()
 	clear(d.responder.waves)
 	d.voter.pruneWrites()
-	d.scheduler.resetScheduler(isUnchanged)
-	d.notices.resetNotices(isUnchanged)
+	d.scheduler.resetScheduler(delta)
+	d.notices.resetNotices(delta.ChangesNothing())
 	d.hook.scheduleFenceHook()
 }
 
@@ -81,12 +84,28 @@ func listMembersInState(newest *epoch.Epoch, state epoch.State) []*epoch.Member 
 
 // scheduleTakeovers schedules a round if a changed record needs a takeover.
 func (t *domainTable) scheduleTakeovers(changed ring.Records) {
-	for _, newest := range t.replica.Epochs() {
+	for _, id := range t.voting {
+		newest := t.replica.Epoch(id)
 		needsTakeover := func(record ring.Record) bool {
 			return newest.ShouldTakeOver(record.Register, newest, t.replica.Closures())
 		}
-		if newest.Voters.Contains(t.self.Node) && slices.ContainsFunc(changed, needsTakeover) {
-			t.getDomain(newest.Domain).scheduler.scheduleRound()
+		if slices.ContainsFunc(changed, needsTakeover) {
+			t.getDomain(id).scheduler.scheduleRound()
+		}
+	}
+}
+
+// scheduleRounds follows the epoch changed, whose delta may be nil. Any domain may borrow
+// one of its hosts, wait for one, or share a machine ID with one.
+func (t *domainTable) scheduleRounds(changed *epoch.Epoch, delta *epoch.Delta) {
+	t.voting = slices.DeleteFunc(t.voting, func(id hostid.Domain) bool { return id == changed.Domain })
+	if changed.Voters.Contains(t.self.Node) {
+		t.voting = append(t.voting, changed.Domain)
+		slices.Sort(t.voting)
+	}
+	for _, id := range t.voting {
+		if rounds := t.getDomain(id).scheduler; id == changed.Domain || rounds.isAffectedBy(changed, delta) {
+			rounds.scheduleRound()
 		}
 	}
 }

@@ -55,6 +55,8 @@ type hookCaller struct {
 	// sweepAt is when a call next includes the verified members. It was drawn while isPrimary had its current value.
 	sweepAt   time.Duration
 	isPrimary bool
+	// isBackupScheduled means that a caller other than a primary one has drawn the time of its next call.
+	isBackupScheduled bool
 }
 
 // buildQuery selects the suspended members whose destruction the hook may report, and the running
@@ -95,6 +97,7 @@ func (h *hookCaller) scheduleFenceHook() {
 	newest, now := h.getNewestEpoch(), h.environment.Now()
 	if isCaller := h.isVoter() || newest.HasState(h.identity.getAdmittedID(), epoch.Active); !isCaller || *h.fenceHook == nil || h.isCalling {
 		h.task.Cancel()
+		h.isBackupScheduled = false
 		return
 	}
 	rank := newest.Voters.Index(h.self.Node)
@@ -103,20 +106,24 @@ func (h *hookCaller) scheduleFenceHook() {
 		h.drawSweepTime()
 	}
 	h.task.ScheduleWithin(max(0, h.sweepAt-now))
+	if !h.isPrimary {
+		// One draw for each epoch would raise the rate, and one query for each would read the whole table.
+		if !h.isBackupScheduled {
+			h.isBackupScheduled = true
+			h.task.ScheduleWithin(backupHookDelay + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
+		}
+		return
+	}
 	query := h.buildQuery(false)
 	if hasNewHost(query.Unreachable, h.asked.Unreachable) || hasNewHost(query.Active, h.asked.Active) {
 		h.isRepeat = false
 	}
-	wasEmpty := len(h.asked.Unreachable)+len(h.asked.Active) == 0
 	switch h.asked = query; {
 	case len(query.Unreachable)+len(query.Active) == 0:
-	case h.isPrimary && !h.isRepeat:
+	case !h.isRepeat:
 		h.task.ScheduleWithin(max(0, h.calledAt+minHookDelay-now))
-	case h.isPrimary:
+	default:
 		h.task.ScheduleWithin(h.environment.AddJitter(hookRepeatInterval))
-	case wasEmpty:
-		// One draw for each epoch would raise the rate.
-		h.task.ScheduleWithin(backupHookDelay + h.environment.DrawDelay(hookDelayPerMember*time.Duration(len(newest.Members))))
 	}
 }
 
@@ -136,12 +143,12 @@ func (h *hookCaller) runFenceHook() {
 	if isSweep {
 		h.drawSweepTime()
 	}
-	if !h.isPrimary {
-		h.asked = HookQuery{}
-	}
+	h.isBackupScheduled = false
 	query := h.buildQuery(isSweep)
 	if len(query.Unreachable)+len(query.Active) == 0 {
-		h.scheduleFenceHook()
+		// Only an epoch or an admission can make the query non-empty.
+		h.asked = query
+		h.task.ScheduleWithin(h.sweepAt - h.calledAt)
 		return
 	}
 	h.isCalling = true

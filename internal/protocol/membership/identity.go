@@ -262,7 +262,7 @@ func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
 		k.unreported.recordFirstAnswer(k.ID, polled.Number)
 		// A pending export can end through a later record that does not name this host.
 		k.unreported.addRecords(k.exports.listPending())
-		k.saveIdentity()
+		k.appendPromise(entryIdentity, k.identityRecord)
 	}
 	return result
 }
@@ -274,7 +274,7 @@ func (k *identityKeeper) recordVoterOffer(polled *epoch.Epoch) {
 	}
 	if k.OfferedEpochs[polled.Domain] != polled.Number {
 		k.OfferedEpochs[polled.Domain] = polled.Number
-		k.saveIdentity()
+		k.appendPromise(entryIdentity, k.identityRecord)
 	}
 }
 

@@ -8,11 +8,12 @@
 // membership.go passes them the replica's changes in a fixed order.
 //
 // Messages arrive after their sender's epochs, and some after its ring. So they carry
-// neither, and a host stores both by raising the log's barrier before it replies.
+// neither, and a host stores both by syncing its log before it replies.
 // A host with nothing to do sets no timer.
 package membership
 
 import (
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -96,31 +97,27 @@ func (m *Membership) handleChange(change replica.Change) {
 	if change.Epoch != nil {
 		m.commands.recordRetired(change)
 		m.commands.recordInactive(change)
-		m.handleEpoch(change.Epoch.Domain, change.Delta != nil && change.Delta.ChangesNothing())
+		m.handleEpoch(change.Epoch.Domain, change.Delta)
 	}
 	m.domains.scheduleTakeovers(change.Changed)
 }
 
-// handleEpoch reacts to the newest epoch of a domain. isUnchanged means that it
-// differs from its predecessor only in its number.
-func (m *Membership) handleEpoch(id hostid.Domain, isUnchanged bool) {
+// handleEpoch reacts to the newest epoch of a domain. delta may be nil.
+func (m *Membership) handleEpoch(id hostid.Domain, delta *epoch.Delta) {
 	changed := m.domains.getDomain(id)
 	m.identity.updateIdentity(m.replica.Epoch(id))
 	m.identity.notifyObservers()
 	if !m.isRunning() {
 		return
 	}
-	changed.applyEpoch(isUnchanged)
+	changed.applyEpoch(delta)
 	if m.replica.Epoch(id).Site == m.self.Site || id == m.identity.ID.Domain {
 		m.admission.scheduleAdmission()
 	}
 	if id == m.identity.ID.Domain {
 		m.exports.restartExports()
 	}
-	// Any domain may borrow a host of this one, wait for it, or share its machine ID.
-	for _, newest := range m.replica.Epochs() {
-		m.domains.getDomain(newest.Domain).scheduler.scheduleRound()
-	}
+	m.domains.scheduleRounds(m.replica.Epoch(id), delta)
 	m.health.pruneSuspects()
 	m.waitList.scheduleWaiters()
 }
@@ -146,7 +143,7 @@ func (m *Membership) MarkSynchronized() {
 func (m *Membership) handleEveryEpoch() {
 	for _, newest := range m.replica.AllEpochs() {
 		if m.isRunning() {
-			m.handleEpoch(newest.Domain, false)
+			m.handleEpoch(newest.Domain, nil)
 		}
 	}
 }

@@ -37,6 +37,8 @@ type mockHost struct {
 	handlers  map[messaging.Kind]messaging.Handler
 	sent      []any
 	entries   []logEntry
+	// syncedCount entries are durable without the barrier.
+	syncedCount uint64
 }
 
 type logEntry struct {
@@ -70,7 +72,10 @@ func newMockHost(t testing.TB, restored ...logEntry) *mockHost {
 		Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
 	}
 	state := replica.New(addresses, environment.Log)
-	h.Membership = New(environment, h, state)
+	h.Membership = New(environment, h, state, func(sequence uint64, done func(error)) {
+		h.syncedCount = sequence
+		done(nil)
+	})
 	first := epoch.NewFirst(1, "a", []*epoch.Member{{ID: localID}, {ID: peerID}, {ID: fencedID, State: epoch.Fenced}}, nil)
 	epoch.DivideBlock(addresses, []*epoch.Epoch{first})
 	require.NoError(t, state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))

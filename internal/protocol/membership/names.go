@@ -64,8 +64,15 @@ func (c *commandChecker) recordInactive(change replica.Change) {
 	maps.DeleteFunc(c.inactiveSince, func(id hostid.ID, _ time.Duration) bool {
 		return id.Domain == change.Epoch.Domain && (change.Epoch.IsRetired(id) || change.Epoch.HasState(id, epoch.Active))
 	})
-	for _, member := range change.Epoch.Members {
-		if member.State != epoch.Active && change.Previous.HasState(member.ID, epoch.Active) {
+	candidates := change.Previous.Members
+	if change.Delta != nil {
+		candidates = nil
+		for _, transition := range change.Delta.Transitions {
+			candidates = append(candidates, change.Previous.Members[transition.Index])
+		}
+	}
+	for _, member := range candidates {
+		if member.State == epoch.Active && !change.Epoch.HasState(member.ID, epoch.Active) && !change.Epoch.IsRetired(member.ID) {
 			c.inactiveSince[member.ID] = c.environment.Now()
 		}
 	}

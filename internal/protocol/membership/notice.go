@@ -127,14 +127,17 @@ func (n *notifier) requestRound() {
 	n.recordRoundRequest()
 }
 
-// relayNotice passes message on to the other voters, unless it only repeats a request that they have.
+// relayNotice passes message on to the other voters. A mere request for a round goes only to the
+// first few, one of which will coordinate it, and only if they do not have it yet.
 func (n *notifier) relayNotice(from hostid.Node, message notice) {
-	isRepeat := n.scheduler.isRequested && n.scheduler.pollCount == 0 && !n.getNewestEpoch().IsGapVoter(from)
-	if isRepeat && len(message.Evidence)+len(message.HookAnswers) == 0 && !message.HasRebooted {
-		return
-	}
+	newest := n.getNewestEpoch()
 	message.NeedsRelay, message.Origin = false, from
-	n.sendToOtherVoters(messaging.KindNotice, message)
+	if len(message.Evidence)+len(message.HookAnswers) > 0 || message.HasRebooted || newest.IsGapVoter(from) {
+		n.sendToOtherVoters(messaging.KindNotice, message)
+	} else if !n.scheduler.isRequested || n.scheduler.pollCount > 0 {
+		earlier := slices.DeleteFunc(listNodes(newest.Voters[:newest.Voters.Index(n.self.Node)]), n.isSuspected)
+		n.sendAttempt(earlier[:min(len(earlier), epoch.MinVoterCount)], false, messaging.KindNotice, message)
+	}
 }
 
 func (n *notifier) handleNotice(from hostid.Node, message *notice) error {

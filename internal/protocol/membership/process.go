@@ -17,6 +17,7 @@ type process struct {
 	network     messaging.Network
 	replica     *replica.Replica
 	self        messaging.Peer
+	replies     *replyQueue
 	// maxVoterCount replaces epoch.MaxVoterCount if it is not zero.
 	maxVoterCount int
 	// isRunning gates every message handler and every task.
@@ -105,7 +106,3 @@ func (d domainScope) getNewestEpoch() *epoch.Epoch { return d.replica.Epoch(d.id
 func (d domainScope) isVoter() bool {
 	return d.getNewestEpoch().Voters.Contains(d.self.Node) && !d.replica.IsClosed(d.id)
 }
-
-// storePolledEpoch makes the replica durable before an answer leaves, so that
-// the host never again grants or adopts under an earlier epoch.
-func (p *process) storePolledEpoch() { p.environment.Log.RaiseBarrier() }

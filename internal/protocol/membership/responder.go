@@ -24,14 +24,15 @@ type responder struct {
 	waves map[waveID]*wave
 }
 
-// buildAnswer logs what the answer promises. needsRing means that it must arrive after this host's ring.
+// buildAnswer logs what the answer promises. The sync that precedes the answer also covers the polled epoch, so the host
+// never again grants or adopts under an earlier one. needsRing means that the answer must arrive after this host's ring.
 func (r *responder) buildAnswer(message *poll) (reply answer, needsRing bool) {
 	newest := r.getNewestEpoch()
 	if !r.identity.hasIdentity() && r.identity.needsAdmission() && newest == r.identity.findOwnDomain() {
 		r.identity.createIdentity(newest)
 	}
 	r.voter.pruneWrites()
-	reply = answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: r.identity.Abandoned}
+	reply = answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: slices.Clone(r.identity.Abandoned)}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
 	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.BootToken
@@ -39,7 +40,6 @@ func (r *responder) buildAnswer(message *poll) (reply answer, needsRing bool) {
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))
 	}
-	r.storePolledEpoch()
 	r.countEvent("poll_answered")
 	records, isSufficient := r.listUnreportedRecords(reply.Host.ID)
 	if isSufficient {
@@ -51,11 +51,11 @@ func (r *responder) buildAnswer(message *poll) (reply answer, needsRing bool) {
 
 func (r *responder) sendAnswer(coordinator hostid.Node, message *poll) {
 	reply, needsRing := r.buildAnswer(message)
+	kind := messaging.KindMemberAnswer
 	if needsRing {
-		r.network.Send(coordinator, messaging.KindAnswer, reply)
-	} else {
-		r.network.Send(coordinator, messaging.KindMemberAnswer, reply)
+		kind = messaging.KindAnswer
 	}
+	r.replies.sendAfterSync(func() { r.network.Send(coordinator, kind, reply) })
 }
 
 // listUnreportedRecords returns the records for an answer as id, or false if the
@@ -89,7 +89,6 @@ func (r *responder) handlePoll(from hostid.Node, message *poll) error {
 	isMember := newest == r.identity.findOwnDomain() && (r.identity.hasIdentity() || r.identity.needsAdmission())
 	var joined *wave
 	if message.WaveNumber != 0 {
-		// The poll leaves before the answer's log entries can delay it.
 		joined = r.joinWave(from, *message, newest)
 		if joined == nil && !message.IsDirect {
 			return nil
@@ -101,9 +100,13 @@ func (r *responder) handlePoll(from hostid.Node, message *poll) error {
 		r.sendAnswer(from, message)
 	case joined != nil && isMember && !isVoter:
 		reply, needsRing := r.buildAnswer(message)
-		joined.addAnswers(needsRing, encodedAnswer{Node: r.self.Node, Body: codec.Encode(reply)})
+		joined.awaited[r.self.Node] = true
+		r.replies.sendAfterSync(func() {
+			joined.addAnswers(needsRing, encodedAnswer{Node: r.self.Node, Body: codec.Encode(reply)})
+			joined.recordEcho(r.self.Node)
+		})
 	}
-	if joined != nil {
+	if joined != nil && !joined.unsent.IsComplete {
 		joined.scheduleBatch()
 	}
 	return nil

@@ -21,6 +21,10 @@ const (
 	roundTimeout = 2 * time.Second
 	// rebootRoundDelay lets the hosts that an old disk does not list dial its voter before it starts a round.
 	rebootRoundDelay = 8 * time.Second
+	// A joiner serves before it has a row, so the joins of joinIntervalPerMember for each member,
+	// up to maxJoinInterval, share one round.
+	joinIntervalPerMember = 5 * time.Millisecond
+	maxJoinInterval       = 2 * time.Second
 	// obsoletePollCount failed polls end the rounds of an obsolete domain.
 	obsoletePollCount = 8
 	// maxIneffectiveDelay limits the back-off between rounds that change nothing.
@@ -68,6 +72,10 @@ type scheduler struct {
 // epochState is the part of a scheduler that each epoch resets.
 type epochState struct {
 	isRequested bool
+	// hasOnlyJoins means that the newest epoch has added active members, and changed nothing else.
+	hasOnlyJoins bool
+	// nextJoinRoundAt is the earliest time for a round that only joins have caused.
+	nextJoinRoundAt time.Duration
 	// gapVoter, if not zero, has requested a round in which it closes a gap.
 	gapVoter hostid.Node
 	// highestBallot is the last of the pollCount ballots seen under the newest epoch.
@@ -97,7 +105,7 @@ func (s *scheduler) findRoundReason() roundReason {
 	}
 	maps.DeleteFunc(s.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })
 	switch {
-	case newest.NeedsFollowUp:
+	case newest.NeedsFollowUp && !s.hasOnlyJoins:
 		return reasonFollowUp
 	case s.isRequested:
 		return reasonRequest
@@ -105,10 +113,6 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonEvidence
 	case s.voter.holdsUndecidedValue():
 		return reasonUndecided
-	case s.voter.holdsUnrecordedAdmission():
-		return reasonAdmission
-	case s.pruneHookAnswers():
-		return reasonHookAnswer
 	case s.machineIDs.needsRecording(newest):
 		return reasonMachineID
 	case s.needsClosureRound():
@@ -121,6 +125,10 @@ func (s *scheduler) findRoundReason() roundReason {
 		return reasonPlan
 	case s.canImproveVoters(), len(s.listLocalReplacements()) > 0, s.maxVoterCount > 0 && len(newest.Voters) > s.maxVoterCount:
 		return reasonVoters
+	case newest.NeedsFollowUp, s.voter.holdsUnrecordedAdmission():
+		return reasonAdmission
+	case s.pruneHookAnswers():
+		return reasonHookAnswer
 	case s.voter.identity.isRebootedVoter(newest):
 		return reasonReboot
 	default:
@@ -195,7 +203,11 @@ func (s *scheduler) scheduleRound() {
 		return
 	}
 	newest := s.getNewestEpoch()
-	delay := batchDelay + max(0, max(s.roundExpiry, s.backoffExpiry)-s.environment.Now())
+	earliest := max(s.roundExpiry, s.backoffExpiry)
+	if reason == reasonAdmission || reason == reasonHookAnswer {
+		earliest = max(earliest, s.nextJoinRoundAt)
+	}
+	delay := batchDelay + max(0, earliest-s.environment.Now())
 	delay += s.scaleTimeout(coordinatorStagger) * time.Duration(newest.Voters.Index(s.self.Node))
 	if reason == reasonReboot {
 		delay += rebootRoundDelay
@@ -251,13 +263,14 @@ func (s *scheduler) recordBallot(ballot paxos.Ballot) {
 	s.scheduleRound()
 }
 
-func (s *scheduler) resetScheduler(isUnchanged bool) {
+func (s *scheduler) resetScheduler(delta *epoch.Delta) {
 	newest, previous := s.getNewestEpoch(), *s
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
-	s.epochState = epochState{}
+	interval := min(joinIntervalPerMember*time.Duration(len(newest.Members)), maxJoinInterval)
+	s.epochState = epochState{hasOnlyJoins: delta.HasOnlyJoins(), nextJoinRoundAt: s.environment.Now() + interval}
 	s.slowdown.exponent = max(0, previous.slowdown.exponent-1)
-	if !isUnchanged {
+	if !delta.ChangesNothing() {
 		return
 	}
 	if reason := s.findRoundReason(); reason == reasonTakeover || reason == reasonVoters || reason == reasonMachineID {
@@ -285,4 +298,21 @@ func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.MaxVoterCount = s.maxVoterCount
 	s.addClosuresToPoll(result)
 	result.SharedMachineIDs = s.machineIDs.getShared()
+}
+
+// isAffectedBy reports whether an epoch of another domain, whose delta may be nil, can be a reason for a round.
+// Unlike findRoundReason, it reads neither the ring nor the other domains' tables.
+func (s *scheduler) isAffectedBy(changed *epoch.Epoch, delta *epoch.Delta) bool {
+	newest := s.getNewestEpoch()
+	if delta == nil || delta.Plan != nil || changed.Site == newest.Site || s.pollCount > 0 || s.replica.HasUnreleasedClosure() {
+		return true
+	}
+	machineIDs := make(map[string]bool)
+	for _, machineID := range changed.SharedMachineIDs {
+		machineIDs[machineID] = true
+	}
+	for _, added := range delta.Added {
+		machineIDs[added.MachineID] = added.MachineID != ""
+	}
+	return s.canImproveVoters() || (len(machineIDs) > 0 && len(newest.SelectMachineIDs(machineIDs)) > 0)
 }

@@ -94,7 +94,7 @@ func (m *Membership) handleClosures() {
 	m.releases.mayHaveLockedRange = true
 	for _, newest := range m.replica.AllEpochs() {
 		if d := m.domains.getDomain(newest.Domain); m.replica.IsClosed(newest.Domain) {
-			d.applyEpoch(false)
+			d.applyEpoch(nil)
 		} else {
 			d.scheduler.resumeRounds()
 		}

@@ -59,7 +59,7 @@ func (v *voter) storeWrite(stored storedWrite) bool {
 		return false
 	}
 	v.writes = append(v.writes, stored)
-	v.appendDurable(entryStoredWrite, stored)
+	v.appendPromise(entryStoredWrite, stored)
 	v.countEvent("write_stored")
 	v.scheduleCountRelay(stored.Write)
 	if admitted != nil {
@@ -84,14 +84,13 @@ func isReportable(held storedWrite, polled *epoch.Epoch) bool {
 	return held.Header.Epoch+1 >= polled.Number
 }
 
-// updateVote applies one Paxos step to the vote on the next epoch, durably.
+// updateVote applies one Paxos step to the vote on the next epoch, and logs it.
 func (v *voter) updateVote(step func(*paxos.Acceptor)) paxos.Acceptor {
 	if current := createHeader(v.getNewestEpoch()); v.vote.Header != current {
 		v.vote = vote{Header: current}
 	}
 	step(&v.vote.Acceptor)
-	// The barrier also covers the proposal's checkpoint, which arrived before it.
-	v.appendDurable(entryVote, v.vote)
+	v.appendPromise(entryVote, v.vote)
 	return v.vote.Acceptor
 }
 
@@ -113,7 +112,9 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	}
 	v.countEvent("proposal_received")
 	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	v.network.Send(from, messaging.KindAcceptance, acceptance{message.Header, message.Ballot, result.Promised, v.identity.BootToken})
+	reply := acceptance{message.Header, message.Ballot, result.Promised, v.identity.BootToken}
+	// The sync also covers the proposal's checkpoint, which arrived before it.
+	v.replies.sendAfterSync(func() { v.network.Send(from, messaging.KindAcceptance, reply) })
 	v.scheduler.recordBallot(message.Ballot)
 	return nil
 }
@@ -137,9 +138,8 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 			reply.Tokens = append(reply.Tokens, write.Token)
 		}
 	}
-	// The barrier also covers the epoch, and any record that made pruneWrites drop a write.
-	v.environment.Log.RaiseBarrier()
-	v.network.Send(from, messaging.KindWriteAcknowledgement, reply)
+	// The sync also covers the epoch, and any record that made pruneWrites drop a write.
+	v.replies.sendAfterSync(func() { v.network.Send(from, messaging.KindWriteAcknowledgement, reply) })
 }
 
 // holdsUndecidedValue reports whether this voter has accepted a successor of the

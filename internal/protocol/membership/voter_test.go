@@ -23,7 +23,7 @@ func TestVoterIgnoresWriteOfFencedHost(t *testing.T) {
 func restartBothWays(t *testing.T, h *mockHost) []*mockHost {
 	var snapshot mockHost
 	h.EmitSnapshot(func(kind env.EntryKind, payload []byte) { snapshot.Append(kind, payload) })
-	return []*mockHost{newMockHost(t, h.entries[:h.environment.Log.Barrier()]...), newMockHost(t, snapshot.entries...)}
+	return []*mockHost{newMockHost(t, h.entries[:max(h.syncedCount, h.environment.Log.Barrier())]...), newMockHost(t, snapshot.entries...)}
 }
 
 func TestRestartedVoterReportsItsWritesAndVote(t *testing.T) {

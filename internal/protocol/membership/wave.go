@@ -55,7 +55,7 @@ type wave struct {
 	*process
 	parent hostid.Node
 	expiry time.Duration
-	// awaited holds the neighbors that have sent neither the poll nor a complete batch.
+	// awaited holds the neighbors that have sent neither the poll nor a complete batch, and this host until its sync.
 	awaited paxos.NodeSet
 	task    *env.Task
 	// unsent has unsentBytes of answers. needsRing means that one of them relies on its sender's ring.
@@ -68,7 +68,9 @@ type wave struct {
 func (r *responder) joinWave(from hostid.Node, message poll, polled *epoch.Epoch) *wave {
 	id, now := waveID{Ballot: message.Ballot, Number: message.WaveNumber}, r.environment.Now()
 	if known := r.waves[id]; known != nil {
-		known.recordEcho(from)
+		if from != r.self.Node {
+			known.recordEcho(from)
+		}
 		return nil
 	}
 	maps.DeleteFunc(r.waves, func(_ waveID, old *wave) bool { return old.expiry <= now })

@@ -12,7 +12,7 @@ import (
 )
 
 // New returns a component that is idle until Start.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica) *Membership {
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, syncLog SyncLog) *Membership {
 	m := &Membership{
 		process:    process{environment: environment, network: network, replica: state},
 		identity:   new(identityKeeper),
@@ -34,6 +34,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	}
 	p := &m.process
 	p.isRunning, p.isSuspected = m.isRunning, m.health.isSuspected
+	p.replies = &replyQueue{process: p, syncLog: syncLog}
 	m.unreported = &unreportedAddresses{process: p}
 	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports, unreported: m.unreported}
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}

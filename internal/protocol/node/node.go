@@ -135,7 +135,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
 	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
-	n.Membership = membership.New(environment, network, n.Replica)
+	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, changecount.Host{
 		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog,
 		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound,

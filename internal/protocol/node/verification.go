@@ -76,10 +76,13 @@ func (n *Node) handleFounded() {
 }
 
 // awaitOutput calls done once the disk holds no frame back, or with the disk's error.
-func (n *Node) awaitOutput(done func(error)) {
+func (n *Node) awaitOutput(done func(error)) { n.syncOutput(n.environment.Log.Barrier(), done) }
+
+// syncOutput calls done once the entries up to sequence may be revealed to peers, or with the disk's error.
+func (n *Node) syncOutput(sequence uint64, done func(error)) {
 	syncLog := n.config.SyncOutput
 	if syncLog == nil {
 		syncLog = n.config.SyncLog
 	}
-	syncLog(n.environment.Log.Barrier(), done)
+	syncLog(sequence, done)
 }

@@ -65,7 +65,7 @@ func (s *idealSite) addHost() *idealHost {
 	h.replica.Subscribe(h.publishChange)
 	h.allocator = allocator.New(s.genesis.Block, 0, h.loop, &h.disk)
 	h.allocator.SetMode(allocator.Open)
-	h.membership = membership.New(environment, h, h.replica)
+	h.membership = membership.New(environment, h, h.replica, func(_ uint64, done func(error)) { done(nil) })
 	h.membership.SetFenceHook(h.runFenceHook)
 	h.ownership = ownership.New(environment, h.replica, h.membership, h.allocator)
 	h.ownership.Subscribe(func() { h.loop.AfterFunc(time.Second, func() { h.ownership.Coalesce() }) })

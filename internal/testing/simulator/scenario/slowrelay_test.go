@@ -7,7 +7,7 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// Each voter that the donor tries as a relay gets a slow disk, until two have one.
+// Each voter that the donor tries as a relay handles its requests a second late, until two do.
 func TestExportsAvoidSlowRelays(t *testing.T) {
 	t.Parallel()
 	d := &transferDriver{script: newScript(t, simulator.Options{CIDR: "10.32.0.0/21"})}
@@ -17,9 +17,13 @@ func TestExportsAvoidSlowRelays(t *testing.T) {
 	slowRelays := make(map[*host]bool)
 	d.shouldDrop = func(message *simulator.Message) bool {
 		if message.Type == "writeRequest" && message.From == donor && len(slowRelays) < 2 {
-			slowRelays[message.To], message.To.Disk.SyncLatency = true, time.Second
+			slowRelays[message.To] = true
 		}
-		return false
+		isLate := message.Type == "writeRequest" && slowRelays[message.To]
+		if isLate {
+			d.AfterFunc(time.Second, message.Deliver)
+		}
+		return isLate
 	}
 	for index := range 10 {
 		d.True(d.transferSpan(donor, d.b[0], selectSpan(donor, 0)))
