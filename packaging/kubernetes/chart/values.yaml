@@ -135,6 +135,8 @@ monitoring:
   labels: {}
   # The labels by which Grafana finds the dashboard's ConfigMap. null installs none.
   dashboardLabels: {grafana_dashboard: "1"}
+  # Where you serve the directory docs/, for the runbook_url of each alert.
+  manualURL: ""
 
 # The CPU request is the daemon's scheduling weight beside busy pods: it uses far less.
 # Raise it to 1 if the nodes have room. During an upgrade a node needs room for two such
