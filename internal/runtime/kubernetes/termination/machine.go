@@ -8,6 +8,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
 
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 )
@@ -21,7 +22,7 @@ const (
 
 // machine is the cached part of a NodeClaim of Karpenter, or of an infrastructure machine of Cluster API.
 type machine struct {
-	metav1.ObjectMeta
+	metav1.PartialObjectMetadata
 	providerID string
 	// boundMachineID is "" unless the annotations were written for providerID.
 	boundMachineID string
@@ -31,23 +32,23 @@ type machine struct {
 
 // node is the cached part of a Node.
 type node struct {
-	metav1.ObjectMeta
+	metav1.PartialObjectMetadata
 	providerID, machineID string
 }
 
-// summarizeMachine is a cache.TransformFunc.
-func (o *Options) summarizeMachine(item any) (any, error) {
+func (o *Options) summarizeMachine(item runtime.Object) runtime.Object {
 	object, isUnstructured := item.(*unstructured.Unstructured)
 	if !isUnstructured {
-		return item, nil
+		return item
 	}
 	// An absent field is "".
 	statusID, _, _ := unstructured.NestedString(object.Object, "status", "providerID")
 	specID, _, _ := unstructured.NestedString(object.Object, "spec", "providerID")
-	summary := &machine{providerID: cmp.Or(specID, statusID), ObjectMeta: metav1.ObjectMeta{
+	summary := &machine{providerID: cmp.Or(specID, statusID)}
+	summary.ObjectMeta = metav1.ObjectMeta{
 		Name: object.GetName(), Namespace: object.GetNamespace(), ResourceVersion: object.GetResourceVersion(),
 		Finalizers: object.GetFinalizers(), DeletionTimestamp: object.GetDeletionTimestamp(),
-	}}
+	}
 	if annotations := object.GetAnnotations(); annotations[providerIDAnnotation] == summary.providerID {
 		summary.boundMachineID = annotations[machineIDAnnotation]
 	}
@@ -55,19 +56,17 @@ func (o *Options) summarizeMachine(item any) (any, error) {
 	isMachine := func(owner metav1.OwnerReference) bool { return owner.Kind == "Machine" }
 	summary.isManaged = summary.providerID != "" && (o.ClusterName == "" ||
 		(object.GetLabels()[clusterNameLabel] == o.ClusterName && slices.ContainsFunc(object.GetOwnerReferences(), isMachine)))
-	return summary, nil
+	return summary
 }
 
-// summarizeNode is a cache.TransformFunc.
-func (o *Options) summarizeNode(item any) (any, error) {
+func (o *Options) summarizeNode(item runtime.Object) runtime.Object {
 	object, isNode := item.(*corev1.Node)
 	if !isNode {
-		return item, nil
+		return item
 	}
-	return &node{
-		ObjectMeta: metav1.ObjectMeta{Name: object.Name, ResourceVersion: object.ResourceVersion},
-		providerID: object.Spec.ProviderID, machineID: kubeapi.GetMachineID(object, o.MachineIDSource),
-	}, nil
+	summary := &node{providerID: object.Spec.ProviderID, machineID: kubeapi.GetMachineID(object, o.MachineIDSource)}
+	summary.Name, summary.ResourceVersion = object.Name, object.ResourceVersion
+	return summary
 }
 
 // listForeignFinalizers returns the finalizers of m that no reporter of policyName has added.

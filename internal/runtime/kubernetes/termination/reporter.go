@@ -70,18 +70,16 @@ func NewReporter(options Options, objects dynamic.Interface, workload *kubeapi.C
 	r := &Reporter{Options: options, objects: objects, workload: workload}
 	r.Logger = logger
 	resource := objects.Resource(r.Resource).Namespace(r.ClusterNamespace)
-	r.machines = cache.NewSharedIndexInformer(&cache.ListWatch{
+	r.machines = newSummaryInformer(&cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, options metav1.ListOptions) (runtime.Object, error) {
 			return resource.List(ctx, options)
 		},
 		WatchFuncWithContext: func(ctx context.Context, options metav1.ListOptions) (watch.Interface, error) {
 			return resource.Watch(ctx, options)
 		},
-	}, &unstructured.Unstructured{}, 0, nil)
-	r.nodes = cache.NewSharedIndexInformer(workload.NewListWatch("nodes", fields.Everything()), &corev1.Node{}, 0,
+	}, &unstructured.Unstructured{}, r.summarizeMachine, nil)
+	r.nodes = newSummaryInformer(workload.NewListWatch("nodes", fields.Everything()), &corev1.Node{}, r.summarizeNode,
 		cache.Indexers{providerIDIndex: func(item any) ([]string, error) { return []string{item.(*node).providerID}, nil }})
-	// SetTransform fails only for a running informer.
-	_, _ = r.machines.SetTransform(r.summarizeMachine), r.nodes.SetTransform(r.summarizeNode)
 	return r
 }
 

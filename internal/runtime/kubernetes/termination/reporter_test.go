@@ -25,7 +25,7 @@ const (
 )
 
 var testOptions = Options{
-	Finalizer: controllerFinalizer, PolicyName: "policy", ClusterName: "shop",
+	Finalizer: controllerFinalizer, PolicyName: "policy", MachineIDSource: "machineID", ClusterName: "shop",
 	Resource: schema.GroupVersionResource{Group: "infrastructure.test", Version: "v1", Resource: "testmachines"},
 }
 
@@ -61,10 +61,9 @@ func TestOnlyAGuardedRemovalOfTheFinalizerIsEvidence(t *testing.T) {
 		item.SetFinalizers([]string{guardedFinalizer})
 		item.SetDeletionTimestamp(new(metav1.Now()))
 		test.edit(item)
-		summary, err := testOptions.summarizeMachine(item)
-		require.NoError(t, err)
-		require.Equal(t, test.expected, testOptions.selectAction(summary.(*machine), guardedFinalizer), name)
-		require.Contains(t, []action{actionNone, actionRelease}, testOptions.selectAction(summary.(*machine), ""), name)
+		summary := testOptions.summarizeMachine(item).(*machine)
+		require.Equal(t, test.expected, testOptions.selectAction(summary, guardedFinalizer), name)
+		require.Contains(t, []action{actionNone, actionRelease}, testOptions.selectAction(summary, ""), name)
 	}
 }
 
@@ -86,8 +85,29 @@ func TestNoMachineIsBoundWhileThePolicyIsNotInEffect(t *testing.T) {
 		writer.Header().Set("Content-Type", "application/json")
 		fmt.Fprint(writer, `{"apiVersion": "infrastructure.test/v1", "kind": "TestMachine"}`)
 	})
-	err := reporter.bindMachine(t.Context(), &machine{ObjectMeta: metav1.ObjectMeta{Name: "a"}}, guardedFinalizer, "1")
+	var unbound machine
+	unbound.Name = "a"
+	err := reporter.bindMachine(t.Context(), &unbound, guardedFinalizer, "1")
 	require.ErrorContains(t, err, "is not in effect")
+}
+
+func TestMachineIsBoundToTheOnlyNodeOfItsProviderID(t *testing.T) {
+	const format = `{"metadata": {"name": %q}, "spec": {"providerID": %q}, "status": {"nodeInfo": {"machineID": "id-%[1]s"}}}`
+	reporter := newTestReporter(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		token, items := "second", fmt.Sprintf(format, "original", "shared")
+		if request.FormValue("watch") != "" {
+			<-request.Context().Done()
+		} else if request.FormValue("continue") == token {
+			token, items = "", fmt.Sprintf(format, "clone", "shared")+","+fmt.Sprintf(format, "single", "unique")
+		}
+		fmt.Fprintf(writer, `{"apiVersion": "v1", "kind": "NodeList", "metadata": {"continue": %q}, "items": [%s]}`, token, items)
+	})
+	go reporter.nodes.RunWithContext(t.Context())
+	require.Eventually(t, reporter.nodes.HasSynced, time.Minute, 10*time.Millisecond)
+	require.Equal(t, "id-single", reporter.findMachineID(&machine{providerID: "unique"}))
+	require.Empty(t, reporter.findMachineID(&machine{providerID: "shared"}))
+	require.Equal(t, "earlier", reporter.findMachineID(&machine{providerID: "unique", boundMachineID: "earlier"}))
 }
 
 func TestFailingReportKeepsItsEvidenceUntilTheTimeout(t *testing.T) {

@@ -43,8 +43,6 @@ containers:
     imagePullPolicy: IfNotPresent
     resources: {requests: {cpu: 10m, memory: 64Mi}}
     securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-    # The first list of the Nodes then arrives as a stream, and not in one buffer.
-    env: [{name: KUBE_FEATURE_WatchListClient, value: "true"}]
     {{- if $settings.workloadNamespace }}
     volumeMounts: [{name: workload, mountPath: /etc/workload, readOnly: true}]
     {{- end }}
