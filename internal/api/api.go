@@ -38,6 +38,7 @@ const (
 	RoutesPath         = "/v1/routes"
 	InitPath           = "/v1/init"
 	ConfirmStatePath   = "/v1/confirm-state"
+	DrainPath          = "/v1/drain"
 	LeavePath          = "/v1/leave"
 	ReclaimPath        = "/v1/reclaim"
 	RecoverPollPath    = "/v1/recover/poll"

@@ -9,6 +9,8 @@ type Status struct {
 	Explanation string `json:"explanation,omitempty"`
 	// StorageError is set while the host cannot save its state.
 	StorageError string `json:"storage_error,omitempty"`
+	// IsDrained means that `ringlet drain` is in effect.
+	IsDrained bool `json:"drained,omitempty"`
 	// HostID is empty while the host has no admitted identity.
 	HostID    string       `json:"host_id"`
 	Name      string       `json:"name"`

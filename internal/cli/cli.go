@@ -94,7 +94,7 @@ func (app *application) newRootCommand() *cobra.Command {
 	addGroup("Address plan", app.newPlanCommands()...)
 	addGroup("Inspection", app.newStatusCommand(), app.newMembersCommand(), app.newRangesCommand(), app.newRoutesCommand(), app.newMapCommand(), app.newCheckCommand())
 	addGroup("Maintenance", append(app.newRuntimesCommands(),
-		app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newClearConflictsCommand(),
+		app.newDrainCommand(), app.newLeaveCommand(), app.newReclaimCommand(), app.newRecoverCommand(), app.newClearConflictsCommand(),
 		app.newClusterVersionCommand(), app.newConfirmStateCommand(), app.newAdoptStateCommand(), app.newResetCommand(), newFenceHookCommand())...)
 	return root
 }

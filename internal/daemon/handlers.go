@@ -30,6 +30,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 		api.InitPath:           newOperationHandler(d, (*instance).initCluster),
 		api.ConfirmStatePath:   newOperationHandler(d, (*instance).confirmState),
 		api.LeavePath:          newOperationHandler(d, (*instance).leaveCluster),
+		api.DrainPath:          newOperationHandler(d, (*instance).drainHost),
 		api.ReclaimPath:        newOperationHandler(d, (*instance).reclaimHosts),
 		api.RecoverPath:        newOperationHandler(d, (*instance).takeRecoveryStep),
 		api.RecoverPollPath:    newOperationHandler(d, (*instance).pollForRecovery),

@@ -52,6 +52,10 @@ func (i *instance) takeRecoveryStep(request api.RecoverRequest) (api.RecoverResu
 	return runCommand(i, i.commands.TakeRecoveryStep, request)
 }
 
+func (i *instance) drainHost(request api.DrainRequest) (api.DrainResult, error) {
+	return runCommand(i, i.commands.DrainHost, request)
+}
+
 func (i *instance) leaveCluster(api.Empty) (api.Empty, error) {
 	return runOperation(i, func(done func(api.Empty, error)) {
 		i.commands.LeaveCluster(func(err error) {

@@ -123,8 +123,9 @@ func (m *matchmaker) canMatchFor(recipient ownership.Recipient) bool {
 }
 
 // canCollectFor reports whether recipient needs exports, and this host can take addresses and export them.
+// That includes a drained host, since its site may have no other matchmaker.
 func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
-	return m.host.Owner.NeedsExport(recipient) && m.sender.CanTrade() && m.sender.CanGiveTo(recipient)
+	return m.host.Owner.NeedsExport(recipient) && m.sender.CanOrder() && m.sender.CanGiveTo(recipient)
 }
 
 func (m *matchmaker) isCollected(selected *source, part order) bool {

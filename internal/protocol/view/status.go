@@ -16,7 +16,7 @@ import (
 func BuildStatus(host *node.Node) api.Status {
 	self, counts, ownership := host.Peer(), host.Allocator.Counts(), host.Replica.Ring()
 	status := api.Status{
-		State: string(host.State()), Explanation: host.ExplainState(),
+		State: string(host.State()), Explanation: host.ExplainState(), IsDrained: host.Refill.IsRetiring(),
 		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
@@ -62,6 +62,9 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 		overview.Conflicts = append(overview.Conflicts, api.Conflict{
 			Addresses: host.Replica.Plan().FormatSpan(conflict.Span), AllocationIDs: conflict.Containers, Message: conflict.Message,
 		})
+	}
+	if status.IsDrained {
+		overview.Notices = append(overview.Notices, "this host is drained, so each start waits for a peer")
 	}
 	if host.State() == node.Serving && host.Verifier.ExplainPhase() != "" {
 		overview.Notices = append(overview.Notices, host.Verifier.ExplainPhase())

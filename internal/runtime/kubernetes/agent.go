@@ -34,7 +34,8 @@ func (e *environment) retryUntilSuccess(ctx context.Context, step func(context.C
 	return true
 }
 
-// agent manages one node, as the state machine of states.go. Only delayTermination runs beside that.
+// agent manages one node, as the state machine of states.go. Only delayTermination and watchRemovalTaints run
+// beside that.
 type agent struct {
 	*environment
 	client *client.Client
@@ -52,6 +53,8 @@ type agent struct {
 	daemon atomic.Pointer[daemon]
 	// isDeleted means that the pod is terminating.
 	isDeleted atomic.Bool
+	// hasRemovalTaint means that an autoscaler is about to remove the node.
+	hasRemovalTaint atomic.Bool
 	// refreshTime is when refreshMember next asks the API server.
 	refreshTime time.Time
 }
@@ -77,6 +80,7 @@ func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*ag
 func (a *agent) manageNode(ctx context.Context) (err error) {
 	ctx, cancel := a.delayTermination(ctx)
 	defer cancel()
+	go a.watchRemovalTaints(ctx)
 	a.mounts, err = nodefs.OpenMounts(nodefs.Layout{
 		NodePaths:     a.options.nodePaths,
 		DataDirectory: a.options.dataDirectory, DataParentDirectory: a.options.dataParentDirectory,

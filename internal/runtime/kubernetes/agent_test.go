@@ -97,6 +97,10 @@ func (f *fakeAPIServer) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		<-request.Context().Done()
 		return
 	}
+	if path.Base(request.URL.Path) == "nodes" {
+		f.serveNodeWatch(writer, request)
+		return
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	switch name := path.Base(request.URL.Path); {

@@ -31,6 +31,8 @@ type daemon struct {
 	// isInstalled means that the node has this pod's executables.
 	isInstalled  bool
 	hasSaveError bool
+	// isDrainedByTaint is the last value that applyRemovalTaint has sent.
+	isDrainedByTaint bool
 }
 
 // newRingletCommand returns a call of ringlet with the daemon's settings. It is killed when ctx ends.
@@ -132,6 +134,9 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 	isMember := a.record.observeDaemon(status.ClusterID, a.settings.ClusterID)
 	a.settings.Site = cmp.Or(status.Site, a.settings.Site)
 	a.updateNode(running, status, isMember && supervisor.IsServing(status))
+	if isMember {
+		a.LogWarning(a.applyRemovalTaint(ctx, running, status))
+	}
 	return a.refreshSettings(ctx, status, isMember)
 }
 

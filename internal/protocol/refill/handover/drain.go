@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/ownership"
@@ -29,16 +30,20 @@ type Drainer struct {
 	host     *transfer.Host
 	sender   *transfer.Sender
 	consents *consentPoll
-	// handleCancel runs when the host takes space again.
-	handleCancel func()
+	// handleDemandChange runs when the host takes space again, or stops keeping a reserve.
+	handleDemandChange func()
 
 	done       func(error)
 	roundCount int
+
+	retirementTask       *env.Task
+	retirementRoundCount int
 }
 
 // NewDrainer returns a Drainer that is idle until Drain.
-func NewDrainer(host *transfer.Host, sender *transfer.Sender, handleCancel func()) *Drainer {
-	d := &Drainer{host: host, sender: sender, consents: newConsentPoll(host, sender), handleCancel: handleCancel}
+func NewDrainer(host *transfer.Host, sender *transfer.Sender, handleDemandChange func()) *Drainer {
+	d := &Drainer{host: host, sender: sender, consents: newConsentPoll(host, sender), handleDemandChange: handleDemandChange}
+	d.retirementTask = env.NewTask(host, d.offerSurplus)
 	host.Owner.Subscribe(d.resumeDrain)
 	return d
 }
@@ -58,7 +63,7 @@ func (d *Drainer) Drain(done func(error)) {
 func (d *Drainer) CancelDrain() {
 	if d.done == nil {
 		d.sender.IsDraining = false
-		d.handleCancel()
+		d.handleDemandChange()
 	}
 }
 
@@ -76,7 +81,7 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 		return
 	}
 	if len(recipients) > 0 {
-		d.distributeSpace(recipients)
+		d.distributeSpace(d.host.Allocator.CopySpace().Owned, recipients)
 	}
 	if !d.sender.CollectQueued().IsEmpty() {
 		// Without nodes, this waits for one timeout.
@@ -87,7 +92,7 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 	ownedCount := d.host.Allocator.Counts().Owned - d.host.Owner.CollectLocked().Count()
 	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
 		d.roundCount++
-		d.consents.collectConsent(d.listCandidates(), d.continueDrain)
+		d.consents.collectConsent(d.listCandidates(d.roundCount), d.continueDrain)
 		return
 	}
 	done := d.done
@@ -121,10 +126,10 @@ func (d *Drainer) describeMissingRecipient() string {
 			}
 		}
 	}
-	return "a host that is not leaving"
+	return "a host that is not leaving or drained"
 }
 
-func (d *Drainer) listCandidates() []hostid.Node {
+func (d *Drainer) listCandidates(roundCount int) []hostid.Node {
 	var nodes []hostid.Node
 	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
 		for _, id := range d.host.ListAdjacentOwners(span) {
@@ -134,7 +139,7 @@ func (d *Drainer) listCandidates() []hostid.Node {
 		}
 	}
 	siteNodes := d.host.ListActiveNodes(d.host.Member.Self().Domain)
-	allowsExport := d.roundCount >= firstExportRound || len(siteNodes) <= 1
+	allowsExport := roundCount >= firstExportRound || len(siteNodes) <= 1
 	for _, peer := range d.host.Network.Neighbors() {
 		if allowsExport || slices.Contains(siteNodes, peer.Node) {
 			nodes = append(nodes, peer.Node)
@@ -142,23 +147,23 @@ func (d *Drainer) listCandidates() []hostid.Node {
 	}
 	// Every adjacent owner and neighbor may be leaving too.
 	for _, newest := range d.host.State.Epochs() {
-		if d.roundCount > 1 && len(newest.Members) > 0 && (allowsExport || d.host.IsOwnDomain(newest.Domain)) {
+		if roundCount > 1 && len(newest.Members) > 0 && (allowsExport || d.host.IsOwnDomain(newest.Domain)) {
 			nodes = append(nodes, newest.Members[d.host.Random.IntN(len(newest.Members))].ID.Node)
 		}
 	}
 	return nodes
 }
 
-// distributeSpace gives each owned range to one of recipients, preferably an
+// distributeSpace gives each range of offsets to one of recipients, preferably an
 // adjacent owner. It exports only if none of them is of the own domain.
-func (d *Drainer) distributeSpace(recipients []ownership.Recipient) {
+func (d *Drainer) distributeSpace(offsets *block.Set, recipients []ownership.Recipient) {
 	isRemote := func(recipient ownership.Recipient) bool { return !d.host.IsOwnDomain(recipient.ID.Domain) }
 	if sameDomain := slices.DeleteFunc(slices.Clone(recipients), isRemote); len(sameDomain) > 0 {
 		recipients = sameDomain
 	}
-	planned, owned := make(map[hostid.ID][]block.Span), d.host.Allocator.CopySpace().Owned
-	owned.AndNot(&d.sender.SendToHolders(epoch.Active, epoch.Suspended).Bitmap)
-	for span := range owned.Spans() {
+	planned := make(map[hostid.ID][]block.Span)
+	offsets.AndNot(&d.sender.SendToHolders(epoch.Active, epoch.Suspended).Bitmap)
+	for span := range offsets.Spans() {
 		owners := d.host.ListAdjacentOwners(span)
 		index := slices.IndexFunc(recipients, func(recipient ownership.Recipient) bool { return slices.Contains(owners, recipient.ID) })
 		if index < 0 {

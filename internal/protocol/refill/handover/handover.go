@@ -1,5 +1,5 @@
 // Package handover moves space on the donor's initiative: all of it before a
-// leave, and fragments to shrink the ring.
+// leave, the free part of a retiring host, and fragments to shrink the ring.
 package handover
 
 import (
@@ -60,7 +60,7 @@ func (c *consentPoll) collectConsent(nodes []hostid.Node, done func([]ownership.
 }
 
 func (c *consentPoll) handleProposal(from hostid.Node, _ *handoverProposal) error {
-	if self, isEligible := c.host.Owner.DescribeSelf(); isEligible && !c.sender.IsDraining {
+	if self, isEligible := c.host.Owner.DescribeSelf(); isEligible && !c.sender.IsDraining && !c.sender.IsRetiring {
 		c.host.Network.Send(from, messaging.KindHandoverConsent, handoverConsent{self})
 	} else {
 		c.host.Counters.Increment("refill.handovers_declined")
