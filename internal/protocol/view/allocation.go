@@ -3,10 +3,12 @@ package view
 import (
 	"errors"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/verification"
 )
 
 // DescribeAllocation returns the API's form of allocation.
@@ -29,6 +31,9 @@ func ConvertRequestError(err error) error {
 		return nil
 	}
 	failure := api.ConvertError(err)
+	if errors.Is(err, verification.ErrPending) {
+		failure.Cause = advice.CauseVerificationPending
+	}
 	switch {
 	case errors.Is(err, allocator.ErrAddressInUse), errors.Is(err, allocator.ErrIDInUse):
 		failure.Code = api.AddressInUse

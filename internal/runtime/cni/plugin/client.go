@@ -24,6 +24,8 @@ const (
 	// requestTimeout is the limit of ADD, CHECK and STATUS. It exceeds the daemon's
 	// deadline, so that the error is the daemon's unless it is paused or stopped.
 	requestTimeout = 1950 * time.Millisecond
+	// verificationTimeout outlasts the wait of a rebooted daemon that reaches no peer.
+	verificationTimeout = 15 * time.Second
 	// deleteTimeout also covers the wait for an earlier command, and saveTimeout.
 	deleteTimeout = 5 * time.Second
 	// collectionTimeout is the limit of GC.
@@ -42,9 +44,20 @@ func (c *invocation) notifyDaemon() error {
 	return err
 }
 
-// callDaemon sends a request to the local API and returns the body of its reply. If
-// c.retriesConnection is set, it repeats the request while the daemon is unreachable.
+// callDaemon sends a request to the local API and returns the body of its reply. Until c.verificationDeadline,
+// it repeats a request that the daemon has refused during its wait after a reboot: few runtimes repeat a start.
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
+	reply, err := c.sendRequest(method, path, body)
+	for isVerificationPending(err) && time.Now().Before(c.verificationDeadline) {
+		time.Sleep(reconnectInterval)
+		c.deadline = time.Now().Add(requestTimeout)
+		reply, err = c.sendRequest(method, path, body)
+	}
+	return reply, err
+}
+
+// sendRequest repeats the request while the daemon is unreachable, if c.retriesConnection is set.
+func (c *invocation) sendRequest(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
 	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\n" + sendtime.Header + ": " + sendtime.FormatNow() +
 		poduid.FormatHeader(findArgument(c.getenv("CNI_ARGS"), "K8S_POD_UID")) +
@@ -158,7 +171,8 @@ func parseReply(reply []byte) (*fastjson.Value, error) {
 		return body, nil
 	}
 	apiCode := string(body.GetStringBytes("code"))
-	return nil, newError(translateErrorCode(apiCode), "%s: %s", apiCode, body.GetStringBytes("message"))
+	message := apiCode + ": " + string(body.GetStringBytes("message"))
+	return nil, &codedError{code: translateErrorCode(apiCode), message: message, cause: string(body.GetStringBytes("cause"))}
 }
 
 func translateErrorCode(apiCode string) int {

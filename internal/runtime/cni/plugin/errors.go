@@ -26,6 +26,8 @@ const (
 type codedError struct {
 	code    int
 	message string
+	// cause is that of the daemon's error, if any.
+	cause string
 }
 
 func newError(code int, format string, arguments ...any) error {
@@ -39,6 +41,12 @@ func getErrorCode(err error) int {
 		return coded.code
 	}
 	return codeIOFailure
+}
+
+// isVerificationPending reports whether a rebooted daemon has refused a request because it waits for its peers.
+func isVerificationPending(err error) bool {
+	coded, found := errors.AsType[*codedError](err)
+	return found && coded.cause == "verification_pending"
 }
 
 func (c *invocation) encodeError(err error) *fastjson.Value {

@@ -49,6 +49,8 @@ type invocation struct {
 	deadline          time.Time
 	replyTimeout      time.Duration
 	retriesConnection bool
+	// verificationDeadline is zero except in an ADD.
+	verificationDeadline time.Time
 	// overlap, unless nil, runs once, after the next request is sent.
 	overlap overlappedWork
 	// isReplyMissing means that a request was sent and not answered, so that its effect is unknown.
@@ -91,6 +93,7 @@ func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 		return nil, c.copyPendingRelease()
 	case "ADD":
 		result, c.retriesConnection = c.arena.NewObject(), true
+		c.verificationDeadline = time.Now().Add(verificationTimeout)
 		run = func() error { return c.addAttachment(result) }
 	case "DEL":
 		run, timeout = c.deleteAttachment, deleteTimeout
