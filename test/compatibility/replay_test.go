@@ -1,7 +1,6 @@
 package compatibility_test
 
 import (
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -23,8 +22,7 @@ import (
 // replayedState is what a host saves from cluster version 3 and the local API does not report.
 type replayedState struct {
 	AllocationKinds map[string]container.Kind `json:"allocation_kinds"`
-	// Vector is by identity and incarnation, HookStatuses by host name, and ClosureProgress by open domain.
-	Vector          map[string]uint32                `json:"vector"`
+	// HookStatuses is by host name, and ClosureProgress by open domain.
 	HookStatuses    map[string]string                `json:"hook_statuses"`
 	ClosureProgress map[string]epoch.ClosureProgress `json:"closure_progress"`
 	// Entries holds the comparedEntries of a new snapshot, in CBOR's diagnostic notation.
@@ -58,16 +56,13 @@ func restoreNode(t *testing.T, host *daemontest.Host) *node.Node {
 func replayLog(t *testing.T, host *daemontest.Host) *replayedState {
 	restored := restoreNode(t, host)
 	state := &replayedState{
-		AllocationKinds: map[string]container.Kind{}, Vector: map[string]uint32{}, HookStatuses: map[string]string{},
+		AllocationKinds: map[string]container.Kind{}, HookStatuses: map[string]string{},
 		ClosureProgress: map[string]epoch.ClosureProgress{}, Entries: map[string]string{},
 	}
 	state.ChangeCount, _ = restored.Allocator.GetChangeCount()
 	allocations, _ := restored.Allocator.ListAllocations()
 	for _, allocation := range allocations {
 		state.AllocationKinds[allocation.ID] = allocation.Kind
-	}
-	for _, entry := range restored.Replica.Ring().CopyVector() {
-		state.Vector[fmt.Sprintf("%s/%08x", entry.Writer.Author, entry.Writer.Incarnation)] = entry.Position
 	}
 	for _, newest := range restored.Replica.Epochs() {
 		state.ClosureProgress[newest.Domain.String()] = newest.Closure

@@ -133,8 +133,3 @@ func (k Kind) NeedsOnlyEpochs() bool {
 	}
 }
 
-// NeedsHashes reports whether the causal delivery of this kind must not rely on version
-// vectors, which a restored disk can falsify. Every hop then compares the rings by hash.
-func (k Kind) NeedsHashes() bool {
-	return k == KindRelease || k == KindRecoveryPoll || k == KindRecoveryAnswer
-}

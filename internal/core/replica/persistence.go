@@ -10,7 +10,7 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// Log entries. entryRecords holds encoded ring.Records, and entryVector a ring.Vector; the others hold CBOR.
+// Log entries. entryRecords holds encoded ring.Records, and the others CBOR.
 const (
 	entryGenesis = env.ReplicaEntries + iota
 	entryRecords
@@ -19,7 +19,9 @@ const (
 	entryFlags
 	entryPlan
 	entryClosures
+	// entryVector is a version vector, which cluster versions 3 and 4 have logged. A replay skips it.
 	entryVector
+	entryWave
 )
 
 // Restore replays one log entry. It notifies no observer.
@@ -40,7 +42,9 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 	case entryClosures:
 		return r.restoreClosures(payload)
 	case entryVector:
-		return r.restoreVector(payload)
+		return nil
+	case entryWave:
+		return r.restoreWave(payload)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}
@@ -70,10 +74,15 @@ func (r *Replica) restoreRecords(payload []byte) error {
 	if err := records.UnmarshalBinary(payload); err != nil {
 		return err
 	}
+	return r.loadRecords(records)
+}
+
+func (r *Replica) loadRecords(records ring.Records) error {
 	if err := records.Validate(r.plan.Size()); err != nil {
 		return err
 	}
 	r.ring.Load(records)
+	r.history.addRecords(records, Local, 0, r.ring.Digest())
 	return nil
 }
 
@@ -86,7 +95,7 @@ func (r *Replica) restoreEpoch(payload []byte) error {
 	if err := next.Validate(block.MaxPlanSize); err != nil {
 		return err
 	}
-	r.applyEpoch(&next)
+	r.applyEpoch(&next, Local)
 	return nil
 }
 
@@ -103,7 +112,7 @@ func (r *Replica) restoreDelta(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	r.applyEpoch(next)
+	r.applyEpoch(next, Local)
 	return nil
 }
 
@@ -131,8 +140,8 @@ func (r *Replica) EmitSnapshot(emit env.Emit) {
 	for _, newest := range r.epochs {
 		emit(entryEpoch, codec.Encode(newest))
 	}
-	// The vector follows the records that it covers.
-	emit(entryVector, r.ring.CopyVector().AppendTo(nil))
+	// A checkpoint follows the records of its wave.
+	r.emitCheckpoints(emit)
 }
 
 // snapshotBatchSize is below ring.BatchSize, because peak memory during a

@@ -74,12 +74,12 @@ func (r *Replica) applyPlan(plan *block.Plan) {
 	r.ring.Grow(plan.Size())
 }
 
-// truncateRing drops the records of the offsets from size on, and the version vector, which covers them.
+// truncateRing drops the records of the offsets from size on, and the checkpoints, whose waves include them.
 func (r *Replica) truncateRing(size uint32) {
 	kept := slices.Collect(r.ring.Ranges(block.NewSpan(0, size)))
 	r.ring = ring.New(size)
 	r.ring.Load(kept)
-	r.clearUnlogged()
+	r.history.reset()
 }
 
 func (r *Replica) restorePlan(payload []byte) error {

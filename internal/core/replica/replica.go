@@ -63,8 +63,6 @@ type Change struct {
 	Delta           *epoch.Delta
 	Flags           Flags
 	ring.MergeResult
-	// Vector holds raised entries of the version vector. Such a change has nothing else.
-	Vector ring.Vector
 }
 
 // Replica is one host's copy of the replicated state.
@@ -80,13 +78,14 @@ type Replica struct {
 	openEpochs []*epoch.Epoch
 	vacateSpan func(block.Span) error
 
-	vectorState
+	sequenceState
+	history    *History
 	dispatcher dispatcher
 }
 
 // New returns an empty replica for a host that is configured with addresses.
 func New(addresses block.Block, log *env.Log) *Replica {
-	return &Replica{plan: block.NewPlan(addresses), log: log, ring: ring.New(addresses.Size())}
+	return &Replica{plan: block.NewPlan(addresses), log: log, ring: ring.New(addresses.Size()), history: newHistory()}
 }
 
 // Block returns the configured block, which is the first of Plan and that of the genesis.
@@ -150,30 +149,43 @@ func (r *Replica) findDomain(domain hostid.Domain) (int, bool) {
 
 // MergeRecords validates records and joins them into the ring.
 func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
-	return r.mergeRecords(records, source, r.log.Append)
+	return r.mergeRecords(records, 0, source, r.log.Append)
 }
 
 // WriteRecords is MergeRecords for records that this host authors. It raises the
 // barrier before any observer runs, so no frame reveals them before their fsync.
 func (r *Replica) WriteRecords(records ring.Records) error {
-	return r.mergeRecords(records, Local, r.log.AppendDurable)
+	return r.mergeRecords(records, 0, Local, r.log.AppendDurable)
 }
 
-func (r *Replica) mergeRecords(records ring.Records, source env.LinkID, appendEntry env.Emit) error {
-	if r.genesis == nil {
-		return ErrNoGenesis
-	}
-	if err := records.Validate(r.plan.Size()); err != nil {
+func (r *Replica) mergeRecords(records ring.Records, chain uint32, source env.LinkID, appendEntry env.Emit) error {
+	if err := r.checkRecords(records); err != nil {
 		return err
 	}
 	result := r.ring.Merge(records...)
-	for batch := range slices.Chunk(result.Changed, ring.BatchSize) {
+	r.history.addRecords(result.Changed, source, chain, r.ring.Digest())
+	appendRecords(result.Changed, appendEntry)
+	r.reportMerge(result, source)
+	return nil
+}
+
+func (r *Replica) checkRecords(records ring.Records) error {
+	if r.genesis == nil {
+		return ErrNoGenesis
+	}
+	return records.Validate(r.plan.Size())
+}
+
+func appendRecords(records ring.Records, appendEntry env.Emit) {
+	for batch := range slices.Chunk(records, ring.BatchSize) {
 		appendEntry(entryRecords, batch.Encode())
 	}
+}
+
+func (r *Replica) reportMerge(result ring.MergeResult, source env.LinkID) {
 	if len(result.Changed) > 0 || len(result.Conflicts) > 0 {
 		r.notifyObservers(Change{Source: source, MergeResult: result})
 	}
-	return nil
 }
 
 // StoreEpoch stores a decided epoch, unless the replica has one at least as new.
@@ -240,16 +252,12 @@ func (r *Replica) commitEpoch(change Change) error {
 		// No voter holds a domain's first epoch, so it must be durable before anything sends it.
 		r.log.RaiseBarrier()
 	}
-	change.MergeResult = r.applyEpoch(change.Epoch)
+	change.MergeResult = r.applyEpoch(change.Epoch, change.Source)
 	r.notifyObservers(change)
-	if change.Source == Local {
-		// This host has decided the epoch, so its checkpoint has all earlier takeovers of the domain.
-		r.AdvanceVector(ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(change.Epoch.Domain)}, Position: change.Epoch.Generation}}, Local)
-	}
 	return nil
 }
 
-func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
+func (r *Replica) applyEpoch(next *epoch.Epoch, source env.LinkID) ring.MergeResult {
 	index, found := r.findDomain(next.Domain)
 	r.epochs = slices.Clone(r.epochs)
 	if found {
@@ -261,7 +269,9 @@ func (r *Replica) applyEpoch(next *epoch.Epoch) ring.MergeResult {
 	if next.Records.Validate(r.plan.Size()) != nil {
 		return ring.MergeResult{}
 	}
-	return r.ring.Merge(next.Records...)
+	result := r.ring.Merge(next.Records...)
+	r.history.addRecords(result.Changed, source, 0, r.ring.Digest())
+	return result
 }
 
 // SetFlags adds flags to the cluster flags.

@@ -48,6 +48,8 @@ const (
 	FeatureUnicastRounds = Feature(Version5)
 	// FeatureMatchmakerHierarchy gives large sites and spokes a second level of matchmakers, and lets an order have a filter.
 	FeatureMatchmakerHierarchy = Feature(Version5)
+	// FeatureWaves spreads the ring in waves over one tree for the fleet, and replaces version vectors with checkpoints.
+	FeatureWaves = Feature(Version5)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -23,12 +23,8 @@ type hostSlot struct {
 	hash uint64
 	// incarnation is that of a Writer. nextIndex is the next slot with the same id, or 0.
 	incarnation, nextIndex uint32
-	// ownedCount and authoredCount are numbers of addresses.
-	ownedCount, authoredCount uint32
-	// maxPosition is the highest Register.GetPosition that this writer's registers have had.
-	maxPosition uint32
-	// coveredPosition is the writer's entry in the version vector.
-	coveredPosition uint32
+	// ownedCount is a number of addresses.
+	ownedCount uint32
 }
 
 func (s *hostSlot) getWriter() Writer { return Writer{s.id, s.incarnation} }
@@ -106,9 +102,7 @@ func (r *Ring) compactHosts() {
 	}
 	for index := range r.hosts.slots {
 		slot := &r.hosts.slots[index]
-		counts := previous.slots[previous.findWriter(slot.getWriter())]
-		slot.ownedCount, slot.authoredCount = counts.ownedCount, counts.authoredCount
-		slot.maxPosition, slot.coveredPosition = counts.maxPosition, counts.coveredPosition
+		slot.ownedCount = previous.slots[previous.findWriter(slot.getWriter())].ownedCount
 	}
 	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
 }

@@ -100,7 +100,6 @@ func (r *Ring) Grow(size uint32) {
 		r.buckets = append(r.buckets, bucket{entries: entries[index : index+1 : index+1]})
 	}
 	r.hosts.slots[0].ownedCount += size - r.size
-	r.hosts.slots[0].authoredCount += size - r.size
 	r.size = size
 }
 
@@ -213,12 +212,6 @@ func (r *Ring) overwriteSpan(target *bucket, index int, span block.Span, packed 
 	r.digest += hashDelta
 	r.hosts.slots[previous.owner].ownedCount -= uint32(span.Count())
 	r.hosts.slots[packed.owner].ownedCount += uint32(span.Count())
-	r.hosts.slots[previous.author].authoredCount -= uint32(span.Count())
-	author := &r.hosts.slots[packed.author]
-	author.authoredCount, author.maxPosition = author.authoredCount+uint32(span.Count()), max(author.maxPosition, getPosition(packed.version, packed.sequence))
-	if replaced := &r.hosts.slots[previous.author]; replaced.authoredCount == 0 {
-		replaced.coveredPosition = 0
-	}
 	r.maxGeneration = max(r.maxGeneration, packed.version.Generation)
 
 	replacement := make([]entry, 0, 3)

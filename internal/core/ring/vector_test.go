@@ -1,7 +1,6 @@
 package ring
 
 import (
-	"maps"
 	"slices"
 	"testing"
 
@@ -19,15 +18,13 @@ func TestPagesListExactlyTheUncoveredRanges(t *testing.T) {
 	}
 	var decoded, listed Records
 	require.NoError(t, decoded.UnmarshalBinary(records.Encode()))
-	decodedVector, err := DecodeVector(vector.AppendTo(nil))
-	require.NoError(t, err)
 	state := New(1 << 20)
 	state.Load(decoded)
 	require.NoError(t, state.CheckInvariants())
 
 	for next, isFirst := uint32(0), true; next != 0 || isFirst; isFirst = false {
 		var page Records
-		page, next = state.ListUncovered(decodedVector, next, 1000)
+		page, next = state.ListUncovered(vector, next, 1000)
 		listed = append(listed, page...)
 	}
 	expected := slices.DeleteFunc(records, func(record Record) bool { return max(record.Sequence, 1) <= positions[record.GetWriter()] })
@@ -39,27 +36,6 @@ func TestRecordsWithoutSequencesKeepTheirFormat(t *testing.T) {
 	records := generateFragmentedRecords()
 	require.EqualValues(t, formatPlain, records[:10].Encode()[0])
 	require.EqualValues(t, formatDeflate, records.Encode()[0])
-}
-
-// One host restarts often enough to make the ring compact its host table.
-func TestVectorHasOnlyTheWritersOfCurrentRegisters(t *testing.T) {
-	const keptCount = 3
-	state, author, expected := New(testSize), makeHost(1), map[Writer]uint32{}
-	for incarnation := uint32(1); incarnation <= 2*minCompactionSize; incarnation++ {
-		offset := incarnation % keptCount
-		record := Record{block.NewSpan(offset, offset+1), Register{Version{1, incarnation}, makeHost(2), author, 1, incarnation, 5}}
-		state.Merge(record)
-		state.AdvanceVector(Vector{{record.GetWriter(), 5}, {Writer{author, incarnation - keptCount}, 5}})
-		expected[record.GetWriter()] = 5
-		delete(expected, Writer{author, incarnation - keptCount})
-		require.Len(t, state.CopyVector(), len(expected))
-		for _, actual := range state.CopyVector() {
-			require.Equal(t, expected[actual.Writer], actual.Position)
-		}
-		require.Equal(t, expected, maps.Collect(state.MaxPositions(author)))
-	}
-	require.NoError(t, state.CheckInvariants())
-	require.Less(t, len(state.hosts.slots), minCompactionSize)
 }
 
 func TestRegistersOfTwoIncarnationsDiffer(t *testing.T) {

@@ -196,8 +196,8 @@ func BenchmarkCatchUp(b *testing.B) {
 					f.pickHost().Broadcast(messaging.Site, epochKind, 0)
 					f.runGrants(2000, time.Second)
 				}
-				b.Logf("seed %d: %.2f records pulled per new record, %d kB per host, convergence in %.2f s, %d pulls, %d audits",
-					randomSeed, f.computePullRatio(), int(f.network.Sent.Bytes)/len(f.hosts)/1000, delay.Seconds(), f.countPulls(), f.counters["overlay.audits"])
+				b.Logf("seed %d: %.2f records pulled per new record, %d kB per host, convergence in %.2f s, %d pulls, %d by hash",
+					randomSeed, f.computePullRatio(), int(f.network.Sent.Bytes)/len(f.hosts)/1000, delay.Seconds(), f.countPulls(), f.counters["overlay.ring_comparisons"])
 			}
 		})
 	}

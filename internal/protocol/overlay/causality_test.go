@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/simulator/checkpoints"
 )
 
 // replicaSnapshot is what a sender's replica held when it sent a message.
@@ -33,6 +34,7 @@ type causalityRun struct {
 	snapshots     []replicaSnapshot
 	newestEpochs  map[hostid.Domain]*epoch.Epoch
 	deliveryCount int
+	oracle        checkpoints.Oracle
 }
 
 func (r *causalityRun) captureSnapshot(sender *host) int {
@@ -61,6 +63,17 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	}
 }
 
+// checkCheckpoints checks one host, because each check copies two rings.
+func (r *causalityRun) checkCheckpoints(step int) {
+	for _, current := range r.hosts {
+		if current.tree.parent == nil {
+			r.oracle.RecordRing(current.state.Ring())
+		}
+	}
+	checked := r.hosts[step%len(r.hosts)]
+	require.NoError(r.t, r.oracle.CheckReplica(checked.state), checked.peer.Name)
+}
+
 func (r *causalityRun) updateReplica(author *host) {
 	switch choice := r.random.IntN(100); {
 	case choice < 1:
@@ -80,7 +93,7 @@ func (r *causalityRun) updateReplica(author *host) {
 
 func (r *causalityRun) sendMessage(sender *host) {
 	value, scope := r.captureSnapshot(sender), messaging.Site+messaging.Scope(r.random.IntN(2))
-	kind := []messaging.Kind{causalKind, causalKind, causalKind, hashKind, epochKind, epochKind}[r.random.IntN(6)]
+	kind := []messaging.Kind{causalKind, causalKind, causalKind, causalKind, epochKind, epochKind}[r.random.IntN(6)]
 	switch r.random.IntN(4) {
 	case 0:
 		sender.Broadcast(scope, kind, value)
@@ -123,7 +136,7 @@ func (r *causalityRun) injectFault(target *host) {
 }
 
 func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
-	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
+	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}, oracle: checkpoints.Oracle{}}
 	r.handleMessage = r.checkDelivery
 	for _, first := range r.hosts[0].state.Epochs() {
 		r.newestEpochs[first.Domain] = first
@@ -144,6 +157,7 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 			r.sendMessage(actor)
 		}
 		r.runFor(time.Duration(r.random.Int64N(1 << r.random.IntN(28))))
+		r.checkCheckpoints(index)
 	}
 	r.healNetwork()
 	r.runFor(time.Minute)
@@ -172,7 +186,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
 		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
 		"lazy_pulls", "links_grafted", "pushes_without_table", "messages_held_for_epochs",
-		"vector_pulls", "ring_comparisons", "audits",
+		"catch_ups", "ring_comparisons", "waves_started", "waves_replaced_by_pull", "waves_without_base",
 	} {
 		assert.NotZero(t, totals["overlay."+name], "no schedule reached the path %s", name)
 	}

@@ -44,8 +44,6 @@ type walkKey struct {
 type walk struct {
 	*localHost
 	walkKey
-	// isLazy means that the host needs this walk's link only for one pull.
-	isLazy bool
 	// handshake is the last dial of the walk that has passed admitHandshake, or nil.
 	handshake *link
 	// successors holds the members within radius of start. A walk rarely passes

@@ -10,7 +10,7 @@ import (
 	"ringlet/internal/core/replica"
 )
 
-// lazyEpochDelay is how long the tree has to deliver an epoch that a lazy summary names.
+// lazyEpochDelay is how long the tree has to deliver an epoch of the host's own site that a lazy summary names.
 const lazyEpochDelay = 100 * time.Millisecond
 
 // epochFetcher fetches the genesis and the epochs that peers have named, from one
@@ -58,15 +58,30 @@ func (f *epochFetcher) requireEpochs(l *link, numbers epochNumbers, delay time.D
 	if len(l.peerEpochs) > replica.MaxDomainCount {
 		return fmt.Errorf("%d domains exceed the limit of %d", len(l.peerEpochs), replica.MaxDomainCount)
 	}
+	f.scheduleQuery(l, delay)
+	return nil
+}
+
+// scheduleQuery fetches the epochs that the link's peer has named, if the replica still lacks any after delay.
+func (f *epochFetcher) scheduleQuery(l *link, delay time.Duration) {
 	if !f.lacksEpochs(l) {
-		return nil
+		return
 	}
 	if !slices.Contains(f.waiting, l) {
 		f.waiting, l.epochsDueAt = append(f.waiting, l), env.DistantFuture
 	}
 	l.epochsDueAt = min(l.epochsDueAt, f.environment.Now()+delay)
 	f.task.ScheduleWithin(delay)
-	return nil
+}
+
+// selectLazyDelay returns how long the tree has to deliver the epochs of a lazy summary. Those of other sites follow the waves.
+func (f *epochFetcher) selectLazyDelay(numbers epochNumbers) time.Duration {
+	for domain, number := range numbers {
+		if newest := f.state.Epoch(domain); newest == nil || (newest.Site == f.self.Site && newest.Number < number) {
+			return lazyEpochDelay
+		}
+	}
+	return lazyPullDelay
 }
 
 // holdMessage queues a message that names an epoch which the replica lacks.

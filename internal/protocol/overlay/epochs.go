@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/compact"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/overlay/compact"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 	maxDeltaHistoryBytes = 64 << 10
 	// maxAnswerEpochBytes limits the epochs in one answer, unless one is larger by itself.
 	maxAnswerEpochBytes   = 3 << 20
-	maxReplacedEpochCount = 8
+	maxReplacedEpochCount = 32
 )
 
 // epochExchange encodes epochs for peers, and applies theirs.

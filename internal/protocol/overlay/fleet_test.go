@@ -28,7 +28,6 @@ import (
 const (
 	causalKind    = messaging.KindProposal
 	epochKind     = messaging.KindPoll
-	hashKind      = messaging.KindRelease
 	nonCausalKind = messaging.KindSpaceRequest
 
 	siteDelay      = 250 * time.Microsecond
@@ -144,7 +143,7 @@ func (f *fleet) startHosts(hosts ...*host) {
 		}
 		state := replica.New(h.block, environment.Log)
 		h.startCount++
-		state.SetIncarnation(h.getWriter().Incarnation)
+		state.SetIncarnation(h.startCount)
 		h.listener = f.network.Listen(h.machine, h.loop, &h.disk)
 		h.Overlay = New(environment, h.listener, state, h.seedList)
 		h.listener.Handler = h.Overlay
@@ -158,7 +157,7 @@ func (f *fleet) startHosts(hosts ...*host) {
 				h.unreachable[node]++
 			}
 		}})
-		for _, kind := range []messaging.Kind{causalKind, epochKind, hashKind, nonCausalKind} {
+		for _, kind := range []messaging.Kind{causalKind, epochKind, nonCausalKind} {
 			messaging.Register(h, kind, func(from hostid.Node, value *int) error {
 				h.deliveries = append(h.deliveries, delivery{from, kind, *value})
 				if f.handleMessage != nil {
@@ -183,10 +182,6 @@ func (f *fleet) killHosts(hosts ...*host) {
 
 func (h *host) getID() hostid.ID {
 	return hostid.ID{Domain: hostid.Domain([]rune(h.peer.Site)[0]) << 24, Epoch: 1, Node: h.peer.Node}
-}
-
-func (h *host) getWriter() ring.Writer {
-	return ring.Writer{Author: h.getID(), Incarnation: h.startCount}
 }
 
 func (h *host) buildMember() *epoch.Member {
@@ -258,12 +253,11 @@ func (f *fleet) generateRecords(author *host, count int) (records ring.Records) 
 
 func (f *fleet) writeRecords(author *host, count int) {
 	require.NoError(f.t, author.state.WriteRecords(f.generateRecords(author, count)))
-	author.state.PublishWrites(author.getID(), nil)
 }
 
 // countPulls returns the number of pulls so far that needed a query.
 func (f *fleet) countPulls() uint64 {
-	return f.counters["overlay.vector_pulls"] + f.counters["overlay.ring_comparisons"]
+	return f.counters["overlay.catch_ups"] + f.counters["overlay.ring_comparisons"]
 }
 
 // partitionHosts cuts the groups off from each other and from all other hosts.

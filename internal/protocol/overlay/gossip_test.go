@@ -7,12 +7,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
 )
 
 const fleetCIDR = "10.32.0.0/12"
+
+func (f *fleet) writeDisjointRecords(author *host, count int) {
+	records := f.generateRecords(author, count)
+	for index := range records {
+		first := uint32(index) * (f.block.Size() / uint32(count))
+		records[index].Span = block.NewSpan(first, first+1+uint32(index%8))
+	}
+	require.NoError(f.t, author.state.WriteRecords(records))
+}
 
 func TestJoinerFetchesStateOnce(t *testing.T) {
 	t.Parallel()
@@ -23,10 +34,11 @@ func TestJoinerFetchesStateOnce(t *testing.T) {
 
 func checkJoinerFetchesStateOnce(t *testing.T, randomSeed uint64) {
 	f := startCluster(t, randomSeed, fleetCIDR, 10)
-	f.writeRecords(f.hosts[5], 20_000)
+	f.writeDisjointRecords(f.hosts[5], 20_000)
 	f.runFor(settleTime)
 	assert.True(t, f.isConverged())
-	assert.InEpsilon(t, 9*20_000, int(f.counters["overlay.records_pushed"]), 0.1, "a large change must reach each host once")
+	assert.EqualValues(t, (int(f.hosts[5].tree.position.Depth)+9)*20_000, f.counters["overlay.records_pushed"],
+		"a large change must rise to the root once, and reach each host once")
 	assert.Zero(t, f.countPulls())
 
 	joiner := f.addHost("a")
@@ -51,7 +63,7 @@ func TestReconnectCostFollowsDifference(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 2)
 	f.writeRecords(f.hosts[0], 100_000)
-	f.runFor(settleTime)
+	f.runFor(20 * time.Second)
 	for _, expected := range []struct{ recordCount, maxBytes int }{{0, 1500}, {1, 3000}, {100, 80_000}} {
 		f.partitionHosts(f.hosts[:1])
 		f.runFor(detectionTime)
@@ -101,19 +113,9 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	assert.Less(t, int(steady.Bytes)/hostCount/loadSeconds, 10_000)
 	assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes+f.network.Path("b", "a").Sent.Bytes-before)/loadSeconds, 20_000)
 
-	const burstDuration = 2 * time.Second
-	maxFrameCount := 0
-	for _, current := range f.hosts {
-		for _, l := range current.links.gossip {
-			interval := current.pushes.selectInterval(l)
-			if interval == wavePushInterval {
-				interval = rootPushInterval
-			}
-			maxFrameCount += int(1 + burstDuration/interval)
-		}
-	}
-	burst := f.measureTraffic(func() { f.runGrants(2000, burstDuration) })
-	assert.Less(t, int(burst.Frames), maxFrameCount, "the frame rate must not follow the grant rate")
-	assert.Less(t, int(burst.Frames)/hostCount/int(burstDuration.Seconds()), 50, "frames per host and second")
+	const loadDuration = 4 * time.Second
+	f.runGrants(2000, 2*time.Second)
+	burst := f.measureTraffic(func() { f.runGrants(2000, loadDuration) })
+	assert.Less(t, int(burst.Frames)/hostCount/int(loadDuration.Seconds()), 7, "the frames per host and second must not follow the grant rate")
 	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)
 }

@@ -54,7 +54,7 @@ type handshaker struct {
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
-	request.IsLazy, request.HasFailedRedirect, request.IsUnsynced = l.isLazy, l.hasFailedRedirect, l.isUnsynced
+	request.HasFailedRedirect, request.IsUnsynced = l.hasFailedRedirect, l.isUnsynced
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -125,8 +125,6 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 		l.purpose = purposeStanding
 	}
 	h.establishLink(l, request)
-	// The first summary has not been lazy, so the dialer pulls at once.
-	l.isLazy = request.IsLazy && l.purpose == purposeMember
 	if l.purpose.isGossip() {
 		h.probeNewEndpoint(request.Peer)
 	}

@@ -72,7 +72,7 @@ type link struct {
 	pushState
 	pullState
 	fetchState
-	auditState
+	waveState
 }
 
 // linkEvents is how the linkTable calls the components above it.

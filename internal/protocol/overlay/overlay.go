@@ -2,7 +2,7 @@
 // and routes messages. It is deterministic and runs on the event loop.
 //
 //	links     linkTable, handshaker, clusterGuard, incarnationGuard, problemLog
-//	gossip    pusher, pushTree, puller, auditor, epochFetcher, epochExchange, packages compact and ringdiff
+//	gossip    pushTree, pusher, waveRelay, puller, epochFetcher, epochExchange, package ringdiff
 //	messages  router, directLinks, standingLinks, floodBudget
 //	topology  topology, seedLinks, substituteGateways
 //
@@ -46,6 +46,7 @@ type Overlay struct {
 
 	tree    *pushTree
 	pushes  *pusher
+	waves   *waveRelay
 	pulls   *puller
 	fetcher *epochFetcher
 
@@ -95,20 +96,6 @@ func (o *Overlay) assembleTopology(names []*seedName) {
 			o.seeds.watchUnreachableSeed(node)
 		}
 	}})
-}
-
-func (o *Overlay) assembleGossip() {
-	epochs := &epochExchange{localHost: o.localHost}
-	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: env.DistantPast}
-	o.fetcher = &epochFetcher{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues}
-	o.pulls = &puller{localHost: o.localHost, links: o.links, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
-	o.pulls.audits = &auditor{localHost: o.localHost, links: o.links}
-	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs, pulls: o.pulls}
-	o.tree.handleLazinessChange, o.topology.endRemoteLaziness = o.pushes.handleLazinessChange, o.pushes.endRemoteLaziness
-	o.tree.task, o.tree.timeoutTask = env.NewTask(o.environment, o.tree.updateTree), env.NewTask(o.environment, o.tree.checkAcknowledgement)
-	o.fetcher.task = env.NewTask(o.environment, o.fetcher.fetchEpochs)
-	o.pulls.task = env.NewTask(o.environment, o.pulls.startPulls)
-	o.pushes.task = env.NewTask(o.environment, o.pushes.flushDueLinks)
 }
 
 func (o *Overlay) assembleMessages() {
@@ -166,21 +153,10 @@ func (o *Overlay) Start(self messaging.Peer) {
 }
 
 func (o *Overlay) handleChange(change replica.Change) {
-	if change.HasDroppedRecords {
-		// The frames in flight and the earlier digests describe records of the dropped blocks.
-		o.links.cancelLinks()
-		clear(o.pulls.digests[:])
-	}
-	o.pulls.recordChange(change)
-	o.pushes.queueChange(change)
-	if change.Genesis != nil || change.Epoch != nil {
-		o.fetcher.scheduleFetch()
-		o.pulls.schedulePulls()
-	}
+	o.gossipChange(change)
 	if change.Genesis != nil {
 		o.links.refuseForeignLinks()
 		o.links.storeDeferredPreambles()
-		o.tree.scheduleUpdate()
 	}
 	if change.Flags != 0 {
 		o.links.refuseOlderDaemons()
@@ -218,7 +194,7 @@ func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
 	case frameHello:
 		return decodeAndHandle(l, body, o.handshakes.handleHello)
 	case frameSummary:
-		return decodeAndHandle(l, body, o.pushes.handleSummary)
+		return decodeAndHandle(l, body, o.pulls.handleSummary)
 	case frameTreeNotice:
 		return decodeAndHandle(l, body, o.tree.handleNotice)
 	case framePush:

@@ -8,7 +8,6 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
@@ -18,18 +17,15 @@ const (
 	// backgroundStallTimeout applies instead to a pull for which no message waits. On busy
 	// hosts a large answer outlasts pullStallTimeout, and each further pull would fetch it again.
 	backgroundStallTimeout = 2 * time.Second
-	// digestHistorySize is the number of past ring digests that a host remembers.
-	digestHistorySize = 256
 )
 
 // The tree is expected to deliver what a lazy summary describes, so its pull starts only after one of these delays.
 const (
 	// lazyFloodDelay applies if a flood waits for the pull, and has not arrived over another link.
 	lazyFloodDelay = 25 * time.Millisecond
-	// lazyQuietDelay counts from the last change or summary. It exceeds the time to the peer's next summary.
-	lazyQuietDelay = 2 * lazySummaryInterval
-	// maxLazyDelay counts from the first of a series of summaries that all had an unknown digest.
-	maxLazyDelay = 30 * time.Second
+	// lazyPullDelay counts from the last wave, and from the first of a series of summaries that all had an unknown
+	// digest. It exceeds the time in which the links of a paused ancestor fail, so that such a pause causes no pulls.
+	lazyPullDelay = env.IdleTimeout + 3*time.Second
 )
 
 // puller runs one pull at a time, so that a difference that several peers
@@ -38,7 +34,8 @@ type puller struct {
 	*localHost
 	links     *linkTable
 	fetcher   *epochFetcher
-	audits    *auditor
+	waves     *waveRelay
+	tree      *pushTree
 	queues    *messageQueues
 	observers *observerList
 	// routeMessage receives the held messages whose pull is complete.
@@ -53,11 +50,6 @@ type puller struct {
 	// latest is the link that carried the most recent query.
 	latest *link
 	task   *env.Task
-	// digests is a circular buffer. The ring only grows, so it includes every
-	// ring that has one of these digests.
-	digests     [digestHistorySize]uint64
-	digestIndex int
-	changedAt   time.Duration
 	// changedCount counts the records that have changed the ring.
 	changedCount int
 }
@@ -69,20 +61,20 @@ type pull struct {
 	digest     uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
 	isDigestUnknown bool
-	vectorSum       uint64
-	// pushedVector holds the entries of the pushes that have followed the summary.
-	pushedVector ring.Vector
-	// needsHashes means that a held message must not rely on the version vector.
-	needsHashes bool
-	// The sessions are nil until their first queries. That by vector precedes that by hash.
-	vectorSession *vectorSession
-	session       *ringdiff.Session
+	// head is a wave that the peer includes, and peerEnd the index of its History that it has described last.
+	head    replica.WaveID
+	peerEnd uint64
+	// The sessions are nil until their first queries. Hashes follow a catchUp that lacks a base.
+	catchUp *catchUp
+	session *ringdiff.Session
 	// held are the causal messages that depend on this state.
 	held messageQueue
 
-	// isLazy means that only lazy summaries, from createdAt to describedAt, have asked for the pull.
-	isLazy                 bool
-	createdAt, describedAt time.Duration
+	// isLazy means that only lazy summaries, from createdAt on, have asked for the pull.
+	isLazy    bool
+	createdAt time.Duration
+	// needsHashes means that the waves have not delivered the state, so that the pull trusts no checkpoint.
+	needsHashes bool
 	// heldAt is when the first of held arrived.
 	heldAt time.Duration
 }
@@ -98,18 +90,17 @@ type pullState struct {
 	queriedAt            time.Duration
 }
 
-func (p *puller) recordChange(change replica.Change) {
-	if change.Vector == nil {
-		p.digestIndex = (p.digestIndex + 1) % digestHistorySize
-		p.digests[p.digestIndex], p.changedAt = p.state.Ring().Digest(), p.environment.Now()
-		p.changedCount += len(change.Changed)
-	}
+// isPulling reports whether a pull is in progress, or waits only for its turn.
+func (l *link) isPulling() bool {
+	return l.activePull != nil || (l.nextPull != nil && !l.nextPull.isLazy)
 }
 
 // requestPull returns the link's nextPull, which it creates if necessary.
 func (p *puller) requestPull(l *link) *pull {
 	if l.nextPull == nil {
 		l.nextPull = &pull{createdAt: p.environment.Now()}
+	}
+	if !slices.Contains(p.waiting, l) {
 		p.waiting = append(p.waiting, l)
 	}
 	l.nextPull.isLazy = false
@@ -120,21 +111,16 @@ func (p *puller) requestPull(l *link) *pull {
 // holdMessage queues a causal message if l has an incomplete pull, and reports whether it has.
 func (p *puller) holdMessage(l *link, m *message) bool {
 	incomplete := cmp.Or(l.nextPull, l.activePull)
-	needsHashes := m.Kind.NeedsHashes() || p.state.HasUnreleasedClosure()
-	if needsHashes && l.isUnaudited && (incomplete == nil || incomplete.digest == 0) {
-		incomplete = p.requestPull(l)
-		incomplete.isDigestUnknown = true
-	}
 	if incomplete == nil {
 		return false
 	}
-	incomplete.needsHashes = incomplete.needsHashes || needsHashes
 	p.countEvent("overlay.messages_held")
 	if len(incomplete.held) == 0 {
 		incomplete.heldAt = p.environment.Now()
 	}
 	p.queues.queueMessage(&incomplete.held, m)
 	incomplete.isLazy = incomplete.isLazy && m.Scope != 0
+	p.fetcher.scheduleQuery(l, lazyFloodDelay)
 	p.schedulePulls()
 	return true
 }
@@ -142,7 +128,7 @@ func (p *puller) holdMessage(l *link, m *message) bool {
 // computeLazyDeadline returns when the link's lazy nextPull starts.
 func (p *puller) computeLazyDeadline(l *link) time.Duration {
 	next := l.nextPull
-	deadline := min(max(p.changedAt, next.describedAt)+lazyQuietDelay, next.createdAt+maxLazyDelay)
+	deadline := max(next.createdAt, p.waves.headAt) + lazyPullDelay
 	for _, held := range p.queues.takeMessages(&next.held) {
 		if !p.isDuplicate(held) {
 			p.queues.queueMessage(&next.held, held)
@@ -162,6 +148,7 @@ func (p *puller) cancelPull(l *link) {
 		}
 	}
 	l.activePull, l.nextPull = nil, nil
+	p.waves.scheduleWave()
 }
 
 func (p *puller) handleSummary(l *link, body *summary) error {
@@ -172,14 +159,25 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
-	isLazy := body.IsLazy && (l.nextPull == nil || l.nextPull.isLazy)
+	isLazy := body.IsLazy && body.Flags&^p.state.Flags() == 0 && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
-	next.isLazy, next.describedAt, next.vectorSum = isLazy, p.environment.Now(), body.VectorSum
+	next.isLazy, next.head, next.peerEnd = isLazy, body.Head, body.End
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
+	l.peerHead, l.heldWaves = body.Head, nil
+	var delay time.Duration
 	if body.IsLazy {
-		return p.fetcher.requireEpochs(l, body.Epochs, lazyEpochDelay)
+		delay = p.fetcher.selectLazyDelay(body.Epochs)
 	}
-	return p.fetcher.requireEpochs(l, body.Epochs, 0)
+	return p.fetcher.requireEpochs(l, body.Epochs, delay)
+}
+
+// recordPeerEnd runs after a push that describes the peer's History up to peerEnd, unless that is 0.
+func (p *puller) recordPeerEnd(l *link, peerEnd uint64) {
+	if incomplete := cmp.Or(l.nextPull, l.activePull); incomplete != nil {
+		incomplete.peerEnd = max(incomplete.peerEnd, peerEnd)
+	} else {
+		l.addReceipt(peerEnd, p.state.History().End())
+	}
 }
 
 // schedulePulls runs when a waiting pull may be able to start.
@@ -189,47 +187,30 @@ func (p *puller) schedulePulls() {
 	}
 }
 
-// hasRing reports whether hashes show that the local ring includes that of target.
-func (p *puller) hasRing(target *pull) bool {
-	if target.session != nil {
-		return target.session.IsComplete()
-	}
-	isKnown := target.digest == 0 || target.digest == p.state.Ring().Digest() || slices.Contains(p.digests[:], target.digest)
-	return isKnown && !target.isDigestUnknown
-}
-
-// needsVectorQuery reports whether the next step of target is a query by vector. Once
-// started, a session runs to its end, because its peerVector may exceed the summary's.
-func (p *puller) needsVectorQuery(target *pull) bool {
-	if target.vectorSession != nil {
-		return !target.vectorSession.isComplete
-	}
-	if target.session != nil || p.state.Ring().HasMoreWritersThan(maxVectorLength) {
-		return false
-	}
-	return !p.hasRing(target) || (target.vectorSum != 0 && target.vectorSum > p.state.Ring().SumVector())
-}
-
-// needsHashQuery applies if needsVectorQuery is false.
-func (p *puller) needsHashQuery(target *pull) bool {
-	switch byVector := target.vectorSession; {
-	case byVector != nil && byVector.omitsRecords:
-		return target.session == nil || !target.session.IsComplete()
-	case byVector != nil && !target.needsHashes:
-		return false
+// needsQuery reports whether the local ring may lack a part of that of target.
+func (p *puller) needsQuery(target *pull) bool {
+	switch {
+	case target.session != nil:
+		return !target.session.IsComplete()
+	case target.catchUp != nil:
+		return !target.catchUp.isComplete
 	default:
-		return !p.hasRing(target)
+		return target.isDigestUnknown || !p.state.History().Includes(target.digest)
 	}
 }
 
 // startPulls completes the waiting pulls that need no query, and starts the
 // oldest other one unless a pull is making progress. A pull follows its peer's epochs.
 func (p *puller) startPulls() {
+	// What the parent supplies needs no push to the parent.
+	if index := slices.Index(p.waiting, p.tree.parent); index > 0 {
+		p.waiting = slices.Insert(slices.Delete(p.waiting, index, index+1), 0, p.tree.parent)
+	}
 	for _, l := range p.waiting {
 		if l.isClosed || l.activePull != nil || p.fetcher.lacksEpochs(l) {
 			continue
 		}
-		needsQuery := p.needsVectorQuery(l.nextPull) || p.needsHashQuery(l.nextPull)
+		needsQuery := p.needsQuery(l.nextPull)
 		if needsQuery && p.isDeferred && (p.defersHeldMessages || len(l.nextPull.held) == 0) {
 			continue
 		}
@@ -239,7 +220,7 @@ func (p *puller) startPulls() {
 				continue
 			}
 			p.countEvent("overlay.lazy_pulls")
-			l.nextPull.isLazy = false
+			l.nextPull.isLazy, l.nextPull.needsHashes = false, len(l.nextPull.held) == 0
 		}
 		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
 			timeout := backgroundStallTimeout
@@ -263,32 +244,24 @@ func (p *puller) startPulls() {
 
 // advancePull sends the next query of the link's activePull, or completes it.
 func (p *puller) advancePull(l *link) error {
-	switch active := l.activePull; {
-	case p.needsVectorQuery(active):
-		if active.vectorSession == nil {
-			p.countEvent("overlay.vector_pulls")
-			active.vectorSession = newVectorSession(p.fetcher.epochs, l)
-		}
-		p.sendQuery(l, active.vectorSession.buildQuery())
-	case p.needsHashQuery(active):
-		if active.session == nil {
-			p.countEvent("overlay.ring_comparisons")
-			active.session = ringdiff.NewSession(p.state.Ring())
-		}
-		p.sendQuery(l, query{Ring: active.session.BuildQuery()})
-	default:
+	active := l.activePull
+	if !p.needsQuery(active) {
 		return p.completePull(l)
 	}
-	return nil
-}
-
-// acceptVector applies the entries of a push, once the ring includes all that l has described.
-func (p *puller) acceptVector(l *link, vector ring.Vector) {
-	if incomplete := cmp.Or(l.nextPull, l.activePull); incomplete != nil {
-		incomplete.pushedVector = append(incomplete.pushedVector, vector...)
-	} else if !l.isClosed {
-		p.state.AdvanceVector(vector, l.id)
+	if active.catchUp == nil && active.session == nil && !active.needsHashes && p.state.Supports(replica.FeatureWaves) {
+		p.countEvent("overlay.catch_ups")
+		active.catchUp = newCatchUp(p.state.History(), active.head)
 	}
+	if active.catchUp != nil && !active.catchUp.lacksBase {
+		p.sendQuery(l, active.catchUp.buildQuery(l))
+		return nil
+	}
+	if active.session == nil {
+		p.countEvent("overlay.ring_comparisons")
+		active.session = ringdiff.NewSession(p.state.Ring())
+	}
+	p.sendQuery(l, query{Ring: active.session.BuildQuery()})
+	return nil
 }
 
 func (p *puller) sendQuery(l *link, body query) {
@@ -305,13 +278,12 @@ func (p *puller) completePull(l *link) error {
 		}
 	}
 	l.activePull = nil
-	if completed.vectorSession != nil {
-		p.state.AdvanceVector(completed.vectorSession.peerVector, l.id)
+	p.state.RecordIncludedWave(completed.head)
+	l.addReceipt(completed.peerEnd, p.state.History().End())
+	if err := p.waves.mergeHeldWaves(l); err != nil {
+		return err
 	}
-	p.state.AdvanceVector(completed.pushedVector, l.id)
-	if completed.digest != 0 || completed.isDigestUnknown {
-		p.audits.recordPull(l, p.hasRing(completed))
-	}
+	p.waves.scheduleWave()
 	p.schedulePulls()
 	p.observers.reportCompletedPull(l, completed)
 	for _, held := range p.queues.takeMessages(&completed.held) {
@@ -327,13 +299,17 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 		return errors.New("a query precedes the summary that names the cluster")
 	}
 	var reply answer
+	pageSize := remotePageSize
+	if l.peer.Site == p.self.Site {
+		pageSize = localPageSize
+	}
 	switch {
 	case body.NeedsEpochs:
 		reply = p.fetcher.answerQuery(body)
+	case body.IsCatchUp:
+		reply, err = answerCatchUp(p.state, l, body, pageSize)
 	case body.Vector != nil:
-		reply, err = answerVectorQuery(p.fetcher.epochs, l, body)
-	case body.OmitsRecords:
-		reply.Ring, err = ringdiff.AnswerWithHashes(p.state.Ring(), body.Ring)
+		reply, err = answerVectorQuery(p.fetcher.epochs, body, pageSize)
 	default:
 		reply.Ring, err = ringdiff.AnswerQuery(p.state.Ring(), body.Ring)
 	}
@@ -348,33 +324,23 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 func (p *puller) handleAnswer(l *link, body *answer) error {
 	active := l.activePull
 	switch {
-	case body.IsAudit:
 	case l.hasEpochQuery && (body.Genesis != nil || active == nil):
 		return p.fetcher.handleAnswer(l, body)
 	case body.Genesis != nil || active == nil:
 		return errors.New("an answer arrived without a query")
 	}
-	err := p.mergePulledRecords(l, body.Ring.Records)
-	switch {
-	case err != nil || l.isClosed: // An observer of the replica may have sent a message that evicted the link.
-		return err
-	case body.IsAudit:
-		return p.audits.handleAnswer(l, body)
-	case active.session != nil:
+	var err error
+	previousCount := p.changedCount
+	if active.session == nil {
+		err = active.catchUp.mergeAnswer(p.state, l, body)
+	} else if err = p.state.MergeRecords(body.Ring.Records, l.id); err == nil {
 		err = active.session.AddUnresolved(body.Ring.Unresolved)
-	default:
-		err = active.vectorSession.recordAnswer(body)
 	}
-	if err != nil {
+	p.environment.Counters["overlay.records_pulled"] += uint64(len(body.Ring.Records))
+	p.environment.Counters["overlay.new_records_pulled"] += uint64(min(len(body.Ring.Records), p.changedCount-previousCount))
+	// An observer of the replica may have sent a message that evicted the link.
+	if err != nil || l.isClosed {
 		return err
 	}
 	return p.advancePull(l)
-}
-
-func (p *puller) mergePulledRecords(l *link, records ring.Records) error {
-	previousCount := p.changedCount
-	err := p.state.MergeRecords(records, l.id)
-	p.environment.Counters["overlay.records_pulled"] += uint64(len(records))
-	p.environment.Counters["overlay.new_records_pulled"] += uint64(min(len(records), p.changedCount-previousCount))
-	return err
 }

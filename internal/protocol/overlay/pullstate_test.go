@@ -5,11 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/compact"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/protocol/overlay/compact"
 )
 
 // startIdleLink returns a host's puller, and its only link, on which nothing is in progress.
@@ -22,17 +21,19 @@ func startIdleLink(t *testing.T) (*fleet, *puller, *link) {
 func TestUnrequestedAnswersAndMalformedQueriesAreErrors(t *testing.T) {
 	t.Parallel()
 	_, p, l := startIdleLink(t)
-	require.ErrorContains(t, p.handleAnswer(l, &answer{IsAudit: true}), "without a query")
+	require.ErrorContains(t, p.handleQuery(l, &query{IsCatchUp: true, Bases: make([]uint64, maxQueryWaveCount+1)}), "exceeds the limit")
+	require.ErrorContains(t, p.waves.handleWave(l, &push{Wave: &waveHeader{ID: 1, CoveredEnd: 99}}), "has not described")
 	require.ErrorContains(t, p.handleAnswer(l, &answer{}), "without a query")
 	require.ErrorContains(t, p.handleQuery(l, &query{Vector: &compact.Update{Batch: &compact.Batch{}, Sequences: []byte{0x80}}}), "malformed")
 
-	l.activePull = &pull{vectorSession: &vectorSession{}}
+	l.activePull = &pull{catchUp: &catchUp{bases: []replica.Checkpoint{{}}, next: 10}}
 	require.ErrorContains(t, p.handleAnswer(l, &answer{Genesis: p.state.Genesis()}), "without a query")
-	require.ErrorContains(t, p.handleAnswer(l, &answer{LacksTable: true}), "makes no progress")
+	require.ErrorContains(t, p.handleAnswer(l, &answer{Next: 10}), "makes no progress")
+	require.ErrorContains(t, p.handleAnswer(l, &answer{IsInHead: true, Base: 7}), "did not offer")
 	var invalid answer
 	invalid.Ring.Records = ring.Records{{}}
 	require.Error(t, p.handleAnswer(l, &invalid))
-	require.False(t, l.activePull.vectorSession.isComplete)
+	require.False(t, l.activePull.catchUp.isComplete)
 
 	numbers := epochNumbers{}
 	for index := range replica.MaxDomainCount + 1 {
@@ -40,45 +41,6 @@ func TestUnrequestedAnswersAndMalformedQueriesAreErrors(t *testing.T) {
 	}
 	require.ErrorContains(t, p.fetcher.requireEpochs(l, numbers, 0), "exceed the limit")
 	require.ErrorContains(t, p.fetcher.handleAnswer(l, &answer{Genesis: p.state.Genesis()}), "lacks the epochs")
-}
-
-func TestPushedVectorWaitsForTheLastPullOfAnOpenLink(t *testing.T) {
-	t.Parallel()
-	f, p, _ := startIdleLink(t)
-	writer := f.hosts[0].getWriter()
-	require.NoError(t, p.state.MergeRecords(f.generateRecords(f.hosts[0], 1), replica.Message))
-	for _, l := range []*link{{isClosed: true}, {pullState: pullState{activePull: &pull{}}}, {pullState: pullState{activePull: &pull{}, nextPull: &pull{}}}} {
-		p.acceptVector(l, ring.Vector{{Writer: writer, Position: 5}})
-		require.Zero(t, p.state.Ring().GetCoveredPosition(writer))
-		if !l.isClosed {
-			require.Equal(t, l.nextPull == nil, len(l.activePull.pushedVector) == 1)
-		}
-	}
-	p.acceptVector(&link{}, ring.Vector{{Writer: writer, Position: 5}})
-	require.Positive(t, p.state.Ring().GetCoveredPosition(writer))
-}
-
-func TestLaterMessageDoesNotCancelTheNeedForHashes(t *testing.T) {
-	t.Parallel()
-	_, p, l := startIdleLink(t)
-	l.isUnaudited, l.activePull = true, &pull{}
-	for _, kind := range []messaging.Kind{messaging.KindRecoveryAnswer, messaging.KindAnswer} {
-		require.True(t, p.holdMessage(l, &message{Kind: kind}))
-		require.True(t, l.nextPull.needsHashes)
-		require.False(t, p.hasRing(l.nextPull))
-	}
-}
-
-func TestPullDuringAnAuditNeedsAnotherAudit(t *testing.T) {
-	t.Parallel()
-	f, p, l := startIdleLink(t)
-	clear(f.counters)
-	p.audits.recordPull(l, false)
-	f.runUntil(settleTime, "the audit", func() bool { return f.counters["overlay.audits"] == 1 })
-	require.True(t, l.isAuditing)
-	p.audits.recordPull(l, false)
-	f.runUntil(2*settleTime, "the last audit", func() bool { return !l.isUnaudited })
-	require.EqualValues(t, 2, f.counters["overlay.audits"])
 }
 
 func TestMessageWaitsForItsEpochAlthoughAnOlderOneIsNamedLater(t *testing.T) {
@@ -93,4 +55,43 @@ func TestMessageWaitsForItsEpochAlthoughAnOlderOneIsNamedLater(t *testing.T) {
 	p.fetcher.cancelFetch(l)
 	require.Empty(t, l.heldForEpochs)
 	require.False(t, l.hasEpochQuery)
+}
+
+func TestPushedIndexWaitsForTheLastPullOfItsLink(t *testing.T) {
+	t.Parallel()
+	_, p, _ := startIdleLink(t)
+	l := &link{pullState: pullState{activePull: &pull{}, nextPull: &pull{}}}
+	p.recordPeerEnd(l, 5)
+	require.Zero(t, l.getIncludedEnd())
+	require.Equal(t, []uint64{0, 5}, []uint64{l.activePull.peerEnd, l.nextPull.peerEnd})
+	l.pullState = pullState{}
+	p.recordPeerEnd(l, 6)
+	require.EqualValues(t, 6, l.getIncludedEnd())
+}
+
+func TestCheckpointWaitsForTheLastPage(t *testing.T) {
+	t.Parallel()
+	const head = 77
+	_, p, l := startIdleLink(t)
+	session := newCatchUp(p.state.History(), head)
+	for _, next := range []uint32{10, 0} {
+		require.False(t, p.state.History().Includes(head))
+		require.NoError(t, session.mergeAnswer(p.state, l, &answer{IsInHead: true, Next: next}))
+	}
+	require.True(t, p.state.History().Includes(head))
+}
+
+func TestAnswerPlacesOnlyEarlierWavesInTheHead(t *testing.T) {
+	t.Parallel()
+	f, p, l := startIdleLink(t)
+	const first, branch, second = 1, 2, 3
+	for _, wave := range []replica.Wave{{ID: first, CoveredEnd: 1}, {Base: first, ID: second}, {Base: first, ID: branch}} {
+		wave.Records = f.generateRecords(f.hosts[0], 1)
+		require.NoError(t, p.state.MergeWave(wave, replica.Message))
+	}
+	for base, expected := range map[replica.WaveID]bool{first: true, branch: false} {
+		reply, err := answerCatchUp(p.state, l, &query{Bases: []replica.WaveID{base}, Head: second}, localPageSize)
+		require.NoError(t, err)
+		require.Equal(t, expected, reply.IsInHead, "base %d", base)
+	}
 }

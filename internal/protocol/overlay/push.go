@@ -2,41 +2,35 @@ package overlay
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
+	"ringlet/internal/core/compact"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/protocol/overlay/compact"
 )
 
-// The mean of the least time from one push on a link to the next. A change after a
-// longer pause leaves at once. Records rise to the root quickly, and descend in
-// waves: the root sets the pace, and every other host forwards its parent's push
-// at once. So a host sends about ten pushes a second, whatever the rate of change.
+// The mean of the least time from one frame on a link to the next. Under load it is loadFactor times as long.
 const (
-	upwardPushInterval = 25 * time.Millisecond
-	rootPushInterval   = 100 * time.Millisecond
-	// wavePushInterval applies while no push arrives from the parent.
-	wavePushInterval = 2 * rootPushInterval
-	// urgentPushInterval applies to all changes but records.
-	urgentPushInterval = 20 * time.Millisecond
-	// lazySummaryInterval applies to the summaries on a lazy link.
-	lazySummaryInterval = time.Second
+	parentPushInterval = 25 * time.Millisecond
+	// childPushInterval applies to the deltas for a child. Under load it exceeds the time to the next wave, which takes them along.
+	childPushInterval = 2 * minWaveInterval
+	// otherPushInterval applies to the links between two trees, and to all below replica.FeatureWaves.
+	otherPushInterval   = minWaveInterval
+	lazySummaryInterval = 400 * time.Millisecond
 )
 
 const (
+	// urgentInterval applies, whatever the load, to a site's own epochs and to the changes that only a summary can describe.
+	urgentInterval = 20 * time.Millisecond
 	// Outside the tree a push can reach a host over several links, but a pull over
 	// one. Changes above these sizes are therefore announced by a summary.
 	maxPushRecordCount = 8192
 	maxPushDeltaBytes  = 8 << 10
 	// maxTreeDeltaBytes applies inside the tree. It covers the takeovers of a mass failure.
 	maxTreeDeltaBytes = 128 << 10
-	// maxReplayCount limits the changes that precede a causal message on a direct or
-	// standing link. More cost as much as the ring comparison after a summary.
-	maxReplayCount = 1024
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
 )
@@ -48,11 +42,8 @@ type pusher struct {
 	tree   *pushTree
 	epochs *epochExchange
 	pulls  *puller
+	waves  *waveRelay
 	task   *env.Task
-
-	journal journal
-	// replayLinks are the links outside the gossip that are pushing, but only before causal messages.
-	replayLinks []*link
 	// changeCount counts all changes of the replica.
 	changeCount uint64
 }
@@ -60,20 +51,23 @@ type pusher struct {
 // pushState is what one link has been told about the local replica.
 type pushState struct {
 	announcedCluster replica.ClusterID
+	announcedEpochs  []*epoch.Epoch
 	// hasSummary is false if the link's next description must be a summary.
 	hasSummary bool
-	// nextChangeIndex is the journal's first change that a link which isPushing has not carried.
-	nextChangeIndex int
-	// describedCount is the pusher.changeCount that the frames so far describe.
-	describedCount      uint64
-	owesAcknowledgement bool
-	flushedAt, flushAt  time.Duration
-	// intervalScale is drawn from [0.5, 1.5) at each flush. With equal intervals
-	// all hosts would flush in phase, and every hop would cost a whole interval.
-	intervalScale float64
+	// describedCount is the pusher.changeCount, and describedEnd the index of the History, that the frames so far describe.
+	describedCount, describedEnd uint64
+	// mustReportEnd makes the next push leave although it has no content.
+	mustReportEnd bool
+	unsentDeltas  []epochUpdate
+
+	flushedAt, flushAt time.Duration
+	pacer              pacer
 }
 
-func (l *link) isPushing() bool { return l.hasSummary && !l.isLazy }
+// isPushing reports whether pushes describe all changes on l. A child receives only deltas and waves.
+func (l *link) isPushing() bool {
+	return l.hasSummary && l.purpose.isGossip() && !l.isLazy && !l.isChild
+}
 
 // startPushing sends the first summary of a new gossip link.
 func (p *pusher) startPushing(l *link) {
@@ -81,28 +75,14 @@ func (p *pusher) startPushing(l *link) {
 	p.sendSummary(l)
 }
 
-// handleLazinessChange resumes pushes after a summary, whose pull replaces those that the link has omitted.
-func (p *pusher) handleLazinessChange(l *link) {
+// handleRoleChange sends a summary, whose pull replaces the pushes or waves that the link has omitted.
+func (p *pusher) handleRoleChange(l *link) {
+	l.pacer = pacer{}
 	if l.isLazy {
-		p.scheduleFlush(l, lazySummaryInterval)
+		p.scheduleFlush(l, p.environment.Now()+lazySummaryInterval)
 	} else {
 		p.sendSummary(l)
 	}
-}
-
-// endRemoteLaziness makes a link to another site push. Only the tree decides on those inside the site.
-func (p *pusher) endRemoteLaziness(l *link) {
-	if l.isLazy && l.peer.Site != p.self.Site {
-		l.isLazy = false
-		p.handleLazinessChange(l)
-	}
-}
-
-func (p *pusher) handleSummary(l *link, body *summary) error {
-	if l.isInbound && !body.IsLazy {
-		p.endRemoteLaziness(l)
-	}
-	return p.pulls.handleSummary(l, body)
 }
 
 func (p *pusher) queueChange(change replica.Change) {
@@ -113,83 +93,77 @@ func (p *pusher) queueChange(change replica.Change) {
 	}
 	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil && change.Closures == nil &&
 		(change.Epoch == nil || (delta != nil && len(delta.Body) <= maxTreeDeltaBytes))
-	hasLargeDelta := delta != nil && len(delta.Body) > maxPushDeltaBytes
+	isFromParent := p.tree.parent != nil && change.Source == p.tree.parent.id
 	source := p.links.byID[change.Source]
-	isLargePull := source != nil && change.Epoch == nil && len(change.Changed) > pushBatchSize
-	isWave := source != nil && source == p.tree.parent
-	p.replayLinks = slices.DeleteFunc(p.replayLinks, func(l *link) bool {
-		l.hasSummary = isPushable && !hasLargeDelta && !l.isClosed && p.journal.endIndex-l.nextChangeIndex+len(change.Changed) <= maxReplayCount
-		return !l.hasSummary
-	})
-	isNeeded := len(p.replayLinks) > 0
+	// The other peers probably have what a large pull has fetched.
+	isLargePull := source != nil && source.activePull != nil && change.Epoch == nil && len(change.Changed) > pushBatchSize
 	for _, l := range p.links.gossip {
-		isTreeLink, pendingCount := p.tree.isTreeLink(l), p.journal.endIndex-l.nextChangeIndex+len(change.Changed)
-		isTooLarge := !isTreeLink && (hasLargeDelta || pendingCount > maxPushRecordCount)
-		// A peer whose own summary is still to be pulled probably has what another pull has fetched.
-		isRedundant := isLargePull && l != source && l.nextPull != nil
-		if l.isPushing() && (!isPushable || isTooLarge || isRedundant) {
+		isTooLarge := delta != nil && len(delta.Body) > maxPushDeltaBytes && !l.isChild && l != p.tree.parent
+		if l.hasSummary && (!isPushable || (l.isPushing() && l != source && (isTooLarge || isLargePull))) {
 			p.countEvent("overlay.changes_summarized")
 			l.hasSummary = false
 		}
-		isNeeded = isNeeded || l.isPushing()
+		if delta != nil && l.hasSummary && !l.isLazy && l != source {
+			l.unsentDeltas = append(l.unsentDeltas, *delta)
+		}
 		switch {
-		case !isPushable || delta != nil || !l.hasSummary:
-			p.scheduleFlush(l, urgentPushInterval)
-		case l.isPushing() && (isWave || (isTreeLink && pendingCount >= pushBatchSize)):
+		case !l.hasSummary, delta != nil && change.Epoch.Site == p.self.Site && l.peer.Site == p.self.Site:
+			p.scheduleFlush(l, l.flushedAt+urgentInterval)
+		case l.isChild && delta != nil && isFromParent:
 			p.scheduleFlush(l, 0)
-		default:
-			p.scheduleFlush(l, p.selectInterval(l))
+		case l.isLazy || (l != source && (!l.isChild || delta != nil)):
+			p.scheduleFlush(l, l.pacer.nextAt)
 		}
 	}
-	if isNeeded {
-		// An epoch's records are queued as well as its delta, because a peer that
-		// has skipped to a later epoch ignores the delta.
-		p.journal.addChange(queuedChange{delta: delta, records: change.Changed, vector: change.Vector, source: change.Source})
-		// Without a gossip link, nothing else would discard the journal.
-		p.task.ScheduleWithin(lazySummaryInterval)
+	if len(change.Changed) > 0 {
+		p.waves.scheduleWave()
 	}
+}
+
+// reportEnd makes the next push to the parent name the end of the History, even if no record is left to send.
+func (p *pusher) reportEnd(l *link) {
+	l.mustReportEnd = true
+	p.scheduleFlush(l, l.pacer.nextAt)
 }
 
 func (p *pusher) selectInterval(l *link) time.Duration {
 	switch {
 	case l.isLazy:
 		return lazySummaryInterval
+	case l.isChild:
+		return childPushInterval
 	case l == p.tree.parent:
-		return upwardPushInterval
-	case p.tree.parent == nil:
-		return rootPushInterval
+		return parentPushInterval
 	default:
-		return wavePushInterval
+		return otherPushInterval
 	}
 }
 
-func (p *pusher) scheduleFlush(l *link, interval time.Duration) {
-	l.flushAt = min(l.flushAt, l.flushedAt+time.Duration(l.intervalScale*float64(interval)))
+func (p *pusher) scheduleFlush(l *link, deadline time.Duration) {
+	l.flushAt = min(l.flushAt, deadline)
 	p.task.ScheduleWithin(max(0, l.flushAt-p.environment.Now()))
 }
 
 func (p *pusher) flushDueLinks() {
-	if p.task.MeasureLateness() >= maxFlushLateness {
-		p.tree.recordOverload()
-	}
-	now, neededIndex, scale := p.environment.Now(), p.journal.endIndex, 0.5+p.environment.Random.Float64()
+	// With equal intervals all hosts would flush in phase, and every hop would cost a whole interval.
+	now, scale := p.environment.Now(), 0.5+p.environment.Random.Float64()
 	for _, l := range p.links.gossip {
-		if l.flushAt <= now {
-			l.flushAt = env.DistantFuture
-			if p.flushLink(l) {
-				l.flushedAt, l.intervalScale = now, scale
+		if l.flushAt > now {
+			if l.flushAt != env.DistantFuture {
+				p.task.ScheduleWithin(l.flushAt - now)
 			}
-		} else if l.flushAt != env.DistantFuture {
-			p.task.ScheduleWithin(l.flushAt - now)
+			continue
 		}
-		if l.isPushing() {
-			neededIndex = min(neededIndex, l.nextChangeIndex)
+		l.flushAt = env.DistantFuture
+		sendFrames := p.flushLink
+		if l.isChild && l.hasSummary {
+			sendFrames = p.sendDeltas
+		}
+		if sendFrames(l) {
+			l.flushedAt = now
+			l.pacer.recordFrame(now, time.Duration(scale*float64(p.selectInterval(l))))
 		}
 	}
-	for _, l := range p.replayLinks {
-		neededIndex = min(neededIndex, l.nextChangeIndex)
-	}
-	p.journal.discardBefore(neededIndex)
 }
 
 // flushLink ensures that the frames sent on l describe the whole local replica.
@@ -206,81 +180,79 @@ func (p *pusher) flushLink(l *link) (hasSent bool) {
 }
 
 func (p *pusher) sendSummary(l *link) {
-	if !l.purpose.isGossip() {
-		p.replayLinks = append(p.replayLinks, l)
+	p.sendDeltas(l)
+	l.hasSummary, l.describedCount, l.describedEnd = true, p.changeCount, p.state.History().End()
+	l.announcedCluster, l.sentHead = p.getCluster(), p.waves.getHead().ID
+	// The peer remembers the epochs of earlier summaries. Both slices are sorted by domain, and no domain is ever removed.
+	numbers, announced := make(epochNumbers), l.announcedEpochs
+	for _, newest := range p.state.AllEpochs() {
+		isAnnounced := len(announced) > 0 && announced[0] == newest
+		if len(announced) > 0 && announced[0].Domain == newest.Domain {
+			announced = announced[1:]
+		}
+		if !isAnnounced {
+			numbers[newest.Domain] = newest.Number
+		}
 	}
-	l.hasSummary, l.describedCount, l.nextChangeIndex = true, p.changeCount, p.journal.endIndex
-	l.announcedCluster = p.getCluster()
-	var vectorSum uint64
-	if l.purpose.isGossip() && !l.isLazy {
-		vectorSum = p.state.Ring().SumVector()
-	}
+	l.announcedEpochs = p.state.AllEpochs()
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
-		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: p.listEpochNumbers(), Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,
-		VectorSum: vectorSum,
+		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: numbers, Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,
+		Head: l.sentHead, End: l.describedEnd,
 	}))
 }
 
-// pushBuffer holds the content of one push. Allocating it for each would cause most of a daemon's garbage.
-type pushBuffer struct {
-	records ring.Records
-	vector  ring.Vector
+func (p *pusher) sendDeltas(l *link) (hasSent bool) {
+	if hasSent = len(l.unsentDeltas) > 0; hasSent {
+		p.sendPush(l, push{})
+	}
+	return hasSent
 }
 
-var pushBuffers = sync.Pool{New: func() any { return new(pushBuffer) }}
+func (p *pusher) sendWave(l *link, body push) {
+	l.pacer.recordFrame(p.environment.Now(), childPushInterval)
+	p.sendPush(l, body)
+}
 
+// sendPush adds the link's deltas to body, because its records name hosts by the newest member tables.
+func (p *pusher) sendPush(l *link, body push) {
+	body.Epochs, l.unsentDeltas = l.unsentDeltas, nil
+	p.links.sendFrame(l, encodeFrame(framePush, body))
+}
+
+// sendPushes sends the current records of the spans that have changed since the link's last description.
+// Those include an epoch's records, because a peer that has skipped to a later epoch ignores the delta.
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
-	buffer, _ := pushBuffers.Get().(*pushBuffer)
-	defer pushBuffers.Put(buffer)
-	var deltas []epochUpdate
-	sendPush := func() {
-		p.environment.Counters["overlay.records_pushed"] += uint64(len(buffer.records))
-		p.links.sendFrame(l, encodeFrame(framePush, push{deltas, compact.Encode(buffer.records, truncateVector(buffer.vector), p.state.Epoch)}))
-		deltas, buffer.records, buffer.vector = nil, buffer.records[:0], buffer.vector[:0]
+	history := p.state.History()
+	spans, isComplete := history.ListMissing(replica.Checkpoint{}, l.describedEnd, l.id)
+	if !isComplete || (l != p.tree.parent && len(spans) > maxPushRecordCount) {
+		p.countEvent("overlay.changes_summarized")
+		p.sendSummary(l)
+		return true
 	}
-	changes := p.journal.listChanges(l.nextChangeIndex)
-	l.describedCount, l.nextChangeIndex = p.changeCount, p.journal.endIndex
-	// The deltas are in the first frame, because every frame names hosts by the newest member tables.
-	for _, change := range changes {
-		if change.source != l.id && change.delta != nil {
-			deltas = append(deltas, *change.delta)
-		}
-	}
-	for _, change := range changes {
-		if change.source == l.id {
-			continue
-		}
-		for _, record := range change.records {
-			if len(buffer.records) == pushBatchSize {
-				sendPush()
-			}
-			buffer.records = append(buffer.records, record)
-		}
-		// These entries cover only the records of earlier changes.
-		buffer.vector = append(buffer.vector, change.vector...)
-	}
-	hasChanges := len(deltas)+len(buffer.records)+len(buffer.vector) > 0
-	if !hasChanges && !l.owesAcknowledgement {
+	if len(spans)+len(l.unsentDeltas) == 0 && !l.mustReportEnd {
 		return false
 	}
-	l.owesAcknowledgement = false
-	sendPush()
-	if hasChanges && l == p.tree.parent {
-		p.tree.expectAcknowledgement()
+	records := p.state.ListRecords(spans)
+	p.environment.Counters["overlay.records_pushed"] += uint64(len(records))
+	l.describedCount, l.describedEnd, l.mustReportEnd = p.changeCount, history.End(), false
+	for ; len(records) > pushBatchSize; records = records[pushBatchSize:] {
+		p.sendPush(l, push{Update: compact.Encode(records[:pushBatchSize], p.state.Epoch)})
 	}
+	p.sendPush(l, push{Update: compact.Encode(records, p.state.Epoch), End: l.describedEnd})
 	return true
+}
+
+// recordBuffers holds the arrays for decoded records. Allocating one for each push would cause most of a daemon's garbage.
+var recordBuffers = sync.Pool{New: func() any { return new(ring.Records) }}
+
+func acquireRecordBuffer() *ring.Records {
+	buffer, _ := recordBuffers.Get().(*ring.Records)
+	return buffer
 }
 
 func (p *pusher) handlePush(l *link, body *push) error {
 	if !l.hasPeerSummary || l.peerCluster == 0 {
 		return errors.New("a push precedes the summary that names its cluster")
-	}
-	if l == p.tree.parent {
-		p.tree.recordAcknowledgement()
-	}
-	if l.peerNotice.IsChild && (len(body.Epochs) > 0 || body.Batch != nil) {
-		l.owesAcknowledgement = true
-		p.scheduleFlush(l, wavePushInterval)
 	}
 	// A push can overtake the pull of the genesis, of a delta's base or of a member
 	// table. A further pull then replaces it, and holds back the causal messages that follow.
@@ -295,23 +267,27 @@ func (p *pusher) handlePush(l *link, body *push) error {
 			return err
 		}
 	}
-	buffer, _ := pushBuffers.Get().(*pushBuffer)
-	defer pushBuffers.Put(buffer)
-	records, vector, err := body.Decode(buffer.records, p.epochs.findRecentEpoch)
-	buffer.records = records[:0]
+	if body.Wave != nil {
+		return p.waves.handleWave(l, body)
+	}
+	buffer := acquireRecordBuffer()
+	defer recordBuffers.Put(buffer)
+	records, err := body.Decode(*buffer, p.epochs.findRecentEpoch)
 	switch {
 	case p.state.Genesis() == nil:
 		p.countEvent("overlay.pushes_before_genesis")
+		p.pulls.requestPull(l).isDigestUnknown = true
 	case errors.Is(err, compact.ErrUnknownTable):
 		p.countEvent("overlay.pushes_without_table")
+		p.pulls.requestPull(l).isDigestUnknown = true
 	case err != nil:
 		return err
 	default:
-		if err = p.state.MergeRecords(records, l.id); err == nil {
-			p.pulls.acceptVector(l, vector)
+		*buffer = records
+		if err := p.state.MergeRecords(records, l.id); err != nil {
+			return err
 		}
-		return err
 	}
-	p.pulls.requestPull(l).isDigestUnknown = true
+	p.pulls.recordPeerEnd(l, body.End)
 	return nil
 }

@@ -71,8 +71,6 @@ type topology struct {
 	substitutes *substituteGateways
 	observers   *observerList
 	maintenance *maintenanceTimer
-	// endRemoteLaziness makes a link to another site push.
-	endRemoteLaziness func(l *link)
 
 	// plan is outdated after the epochs have changed.
 	plan          *plan
@@ -274,7 +272,6 @@ func (t *topology) followRemoteWalks(current *maintenanceRun, isIsolated, hasFai
 	}
 	mayConnect := false
 	for _, remote := range slices.Concat(walks.remoteHubs, walks.remoteSpokes) {
-		remote.isLazy = walks.member != nil && !isIsolated
 		result := t.followWalk(current, remote, hasFailure, allRanks)
 		mayConnect = mayConnect || result.isConnected || result.mayConnect
 		isExpected := t.getLayout().ExpectsPath(t.self.Site, remote.site)
@@ -328,9 +325,6 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 		if l != nil {
 			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
 			current.required = append(current.required, l)
-			if !path.isLazy {
-				t.endRemoteLaziness(l)
-			}
 		}
 		// A joiner has its seeds. Passing every full member would let a large site scan a small one.
 		isLast := l != nil || (errors.Is(visited.failure, errPeerFull) && (t.plan.member == nil || rank >= priorityRankCount))
@@ -460,7 +454,7 @@ func (t *topology) dialContact(target *contact) {
 			t.observers.reportUnreachable(node)
 		}
 	})
-	target.dial, dial.isLazy = dial, target.walk.isLazy
+	target.dial = dial
 	if !target.wasAccepted && (target.failure != nil || target.rank >= priorityRankCount) {
 		dial.handleAcceptance = func() { t.admitHandshake(target, dial) }
 	}

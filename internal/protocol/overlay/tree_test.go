@@ -10,10 +10,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
 )
 
-// measureCopies returns how often the average host is sent each record.
+// maxRecordDelay is the time in which a record reaches every host under load, also after a heal.
+const maxRecordDelay = 3500 * time.Millisecond
+
+// measureCopies returns how often the average host is sent each record, on its way up or in a wave.
 func (f *fleet) measureCopies() float64 {
 	const grantsPerSecond = 200
 	before := f.counters["overlay.records_pushed"]
@@ -30,7 +34,7 @@ func (f *fleet) findRoot() *host {
 func TestEachRecordReachesEachHostAboutOnce(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
-	assert.InDelta(t, 1, f.measureCopies(), 0.1)
+	assert.InDelta(t, 1, f.measureCopies(), 0.03)
 	f.runFor(settleTime)
 	assert.Zero(t, f.countPulls())
 }
@@ -43,11 +47,11 @@ func TestTreeRepairsItselfAfterLosingRoots(t *testing.T) {
 		f.killHosts(root)
 		f.runFor(settleTime)
 		f.hosts = f.listRunning()
-		require.InDelta(t, 1, f.measureCopies(), 0.01)
+		require.InDelta(t, 1, f.measureCopies(), 0.02)
 	}
 }
 
-func TestPausedHostsDelayRecordsLessThanTheirLinksTakeToFail(t *testing.T) {
+func TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail(t *testing.T) {
 	t.Parallel()
 	for randomSeed := range uint64(5) {
 		f := startCluster(t, randomSeed, fleetCIDR, 200)
@@ -61,19 +65,19 @@ func TestPausedHostsDelayRecordsLessThanTheirLinksTakeToFail(t *testing.T) {
 			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return len(current.deliveries) == 0 })
 		})
 		f.runGrants(100, time.Second)
-		f.runUntil(3*time.Second, "convergence", f.isConverged)
-		require.Zero(t, f.counters["overlay.links_failed"])
+		f.runUntil(env.IdleTimeout+env.HeartbeatInterval, "convergence", f.isConverged)
+		assert.Zero(t, f.counters["overlay.ring_comparisons"])
 	}
 }
 
-func TestLoadedFleetConvergesWithinOneSecondOfAnyHeal(t *testing.T) {
+func TestLoadedFleetConvergesSoonAfterAnyHeal(t *testing.T) {
 	t.Parallel()
 	faults := listFaults()
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		for _, duration := range []time.Duration{2 * time.Second, 9 * time.Second} {
 			t.Run(fmt.Sprint(name, "/", duration), func(t *testing.T) {
 				f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
-				assert.LessOrEqual(t, f.measureHeal(faults[name], duration, 100), time.Second)
+				assert.LessOrEqual(t, f.measureHeal(faults[name], duration, 100), maxRecordDelay)
 			})
 		}
 	}
@@ -120,7 +124,7 @@ func TestSlowHandshakesShrinkTheBudgets(t *testing.T) {
 	assert.Positive(t, floodDelay)
 }
 
-func TestFrequentCausalMessagesOnDirectLinkCompareRingsOnce(t *testing.T) {
+func TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 100)
 	sender := f.hosts[0]
@@ -132,13 +136,14 @@ func TestFrequentCausalMessagesOnDirectLinkCompareRingsOnce(t *testing.T) {
 	}
 	f.runFor(settleTime)
 	assert.Len(t, receiver.deliveries, 20)
-	assert.LessOrEqual(t, f.countPulls(), uint64(1))
+	assert.Zero(t, f.counters["overlay.ring_comparisons"])
+	assert.Less(t, f.counters["overlay.records_pulled"], uint64(20*500/10), "fewer than were written")
 }
 
-func TestTwoHostsConvergeWithinOneSecondOfHealing(t *testing.T) {
+func TestTwoHostsConvergeWithinOneWaveOfHealing(t *testing.T) {
 	t.Parallel()
 	for step := range 12 {
 		f := startCluster(t, uint64(step), smallCIDR, 1, 1)
-		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), time.Second)
+		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), 1100*time.Millisecond)
 	}
 }

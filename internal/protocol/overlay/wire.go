@@ -9,8 +9,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/overlay/compact"
-	"ringlet/internal/protocol/overlay/ringdiff"
 )
 
 // A frame is one frameType byte followed by a CBOR body.
@@ -77,8 +75,8 @@ type hello struct {
 	Clone *cloneProcess `cbor:"12,keyasint,omitempty"`
 	// RedirectKey, unless 0, makes a full acceptor repeat its Redirect for the same key.
 	RedirectKey uint64 `cbor:"13,keyasint,omitempty"`
-	// IsLazy asks the acceptor for no pushes until a summary of the dialer is not lazy.
-	IsLazy bool `cbor:"14,keyasint,omitempty"`
+	// Key 14 is taken by cluster version 4.
+
 	// HasFailedRedirect asks a full acceptor to redirect only to the site of either host, or else to accept the link.
 	HasFailedRedirect bool `cbor:"15,keyasint,omitempty"`
 	// IsUnsynced asks the acceptor to reply without waiting for its log, whose failure would end the link.
@@ -93,65 +91,6 @@ type hello struct {
 // closeNotice ends a link on purpose. Without an Error it is no failure.
 type closeNotice struct {
 	Error string `cbor:"1,keyasint,omitempty"`
-}
-
-// summary describes the sender's whole replica. The receiver pulls what it lacks.
-type summary struct {
-	Cluster replica.ClusterID `cbor:"1,keyasint,omitempty"`
-	Flags   replica.Flags     `cbor:"2,keyasint,omitempty"`
-	Epochs  epochNumbers      `cbor:"3,keyasint,omitempty"`
-	Digest  uint64            `cbor:"4,keyasint,omitempty"`
-	// IsLazy means that no pushes follow, and that the tree is expected to deliver the same state.
-	IsLazy bool `cbor:"5,keyasint,omitempty"`
-	// VectorSum, if pushes follow, shows whether the receiver lacks entries of the version vector although it has the ring.
-	VectorSum uint64 `cbor:"9,keyasint,omitempty"`
-}
-
-// epochNumbers holds the number of each domain's newest epoch.
-type epochNumbers map[hostid.Domain]uint32
-
-// epochUpdate is an encoded epoch.Delta or epoch.Epoch. The header lets a
-// receiver skip a duplicate without decoding Body.
-type epochUpdate struct {
-	Domain  hostid.Domain `cbor:"1,keyasint"`
-	Number  uint32        `cbor:"2,keyasint"`
-	IsDelta bool          `cbor:"3,keyasint,omitempty"`
-	Body    []byte        `cbor:"4,keyasint"`
-}
-
-// push holds the sender's changes since its previous push or summary.
-type push struct {
-	Epochs []epochUpdate `cbor:"1,keyasint,omitempty"`
-	// The vector of Update covers all that the sender has described on the link.
-	compact.Update
-}
-
-// query asks for epochs, or is one step of a pull or an audit.
-// A link has at most one unanswered query of each sort per direction.
-type query struct {
-	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs.
-	NeedsEpochs bool                   `cbor:"1,keyasint,omitempty"`
-	Epochs      epochNumbers           `cbor:"2,keyasint,omitempty"`
-	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
-	// Vector replaces Ring. It asks for the records from offset First on that it does not cover.
-	Vector *compact.Update `cbor:"4,keyasint,omitempty"`
-	First  block.Offset    `cbor:"5,keyasint,omitempty"`
-	// OmitsRecords asks only for the peer's vector or hashes.
-	OmitsRecords bool `cbor:"6,keyasint,omitempty"`
-	IsAudit      bool `cbor:"7,keyasint,omitempty"`
-}
-
-// answer is the reply to a query. It has a Genesis exactly if the query had NeedsEpochs.
-type answer struct {
-	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
-	Epochs  []epochUpdate    `cbor:"2,keyasint,omitempty"`
-	Ring    ringdiff.Answer  `cbor:"3,keyasint"`
-	// Vector holds the entries above those of the query, if its First was 0. Next is the First of the next query, or 0.
-	Vector compact.Update `cbor:"4,keyasint,omitzero"`
-	Next   block.Offset   `cbor:"5,keyasint,omitempty"`
-	// LacksTable means that the peer cannot decode the query's Vector.
-	LacksTable bool `cbor:"6,keyasint,omitempty"`
-	IsAudit    bool `cbor:"7,keyasint,omitempty"`
 }
 
 // message is a unicast or flooded message of a protocol above the overlay.

@@ -11,13 +11,13 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/compact"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/protocol/overlay/compact"
 	"ringlet/internal/protocol/overlay/ringdiff"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/disk"
@@ -133,7 +133,7 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("a push precedes", valid, encodeFrame(framePush, push{})),
 		script("no cluster ID", valid, encodeFrame(frameSummary, summary{Digest: 1})),
 		script("cluster 0000000000000002", valid, encodeFrame(frameSummary, summary{Cluster: 2})),
-		script("outside a block", valid, emptySummary, encodeFrame(framePush, push{Update: compact.Encode(outsideRecords, nil, func(hostid.Domain) *epoch.Epoch { return nil })})),
+		script("outside a block", valid, emptySummary, encodeFrame(framePush, push{Update: compact.Encode(outsideRecords, func(hostid.Domain) *epoch.Epoch { return nil })})),
 		script("decode", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{{Domain: 7, Number: 2, IsDelta: true}}})),
 		script("checksum", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{
 			firstEpoch, {Domain: 7, Number: 2, IsDelta: true, Body: codec.Encode(epoch.Delta{Domain: 7, Number: 2})},

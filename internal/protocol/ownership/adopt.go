@@ -20,7 +20,6 @@ func (o *Ownership) handleChange(change replica.Change) {
 	if change.Epoch != nil {
 		o.applyListedHolders()
 	}
-	defer o.publishWrites()
 	defer o.poolNetworkAddress()
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
 	mayChangeQuarantines := len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0)
@@ -73,7 +72,6 @@ func (o *Ownership) reconcileAll() {
 	}
 	o.reconcileRanges(owned)
 	o.poolNetworkAddress()
-	o.publishWrites()
 	o.scheduleRewrite()
 	o.notifyObservers()
 }

@@ -83,11 +83,3 @@ func (o *Ownership) isOwnIdentity(id hostid.ID) bool {
 func (o *Ownership) mayWrite() bool {
 	return !o.isReadOnly && !o.self.IsZero() && o.self == o.member.Self() && o.member.StaleReason() == "" && o.state.Epoch(o.self.Domain) != nil
 }
-
-// publishWrites is the rule that version vectors cover the host's records only up to its
-// first pending export, and never from a state that may be an old copy.
-func (o *Ownership) publishWrites() {
-	if o.mayWrite() {
-		o.state.PublishWrites(o.self, o.member.PendingExports())
-	}
-}

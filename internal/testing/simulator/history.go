@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/simulator/checkpoints"
 )
 
 // history holds every epoch and record that became durable on a host or crossed
@@ -20,6 +21,7 @@ type history struct {
 	records map[ring.Version]ring.Records
 	epochs  map[epochKey][]byte
 	members map[epoch.Member]*epoch.Member
+	waves   checkpoints.Oracle
 }
 
 type epochKey struct {
@@ -36,6 +38,7 @@ type observation struct {
 
 func newHistory(blockSize uint32) history {
 	return history{
+		waves:   checkpoints.Oracle{},
 		ring:    ring.New(blockSize),
 		records: make(map[ring.Version]ring.Records),
 		epochs:  make(map[epochKey][]byte),

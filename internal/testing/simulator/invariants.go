@@ -6,20 +6,20 @@ import (
 	"ringlet/internal/core/epoch"
 )
 
-// checkReplica checks the ring and its version vector, if either has changed.
+// checkReplica checks the ring and its newest checkpoint, if either has changed.
 func (h *Host) checkReplica() {
 	c, local := h.cluster, h.Node.Replica.Ring()
-	if c.Options.IsLarge || h.checkedReplicaHash == local.Digest()+local.SumVector() {
+	checkpoint := h.Node.Replica.History().GetNewestCheckpoint()
+	hash := local.Digest() + 2*checkpoint.ID + checkpoint.CoveredEnd()
+	if c.Options.IsLarge || h.checkedReplicaHash == hash {
 		return
 	}
-	h.checkedReplicaHash = local.Digest() + local.SumVector()
+	h.checkedReplicaHash = hash
 	if err := local.CheckInvariants(); err != nil {
 		c.ReportViolation(Agreement, "%s: %v", h, err)
 	}
-	for written := range c.history.ring.Ranges(local.Span()) {
-		if written.GetPosition() <= local.GetCoveredPosition(written.GetWriter()) && !h.includesRecord(written) {
-			c.ReportViolation(Causality, "the version vector of %s covers %s, which its ring lacks", h, c.formatValue(written))
-		}
+	if err := c.history.waves.CheckReplica(h.Node.Replica); err != nil {
+		c.ReportViolation(Causality, "%s: %v", h, err)
 	}
 }
 

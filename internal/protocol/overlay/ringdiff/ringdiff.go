@@ -58,15 +58,6 @@ func NewSession(local *ring.Ring) *Session {
 // IsComplete reports whether no span is left to query.
 func (s *Session) IsComplete() bool { return len(s.unresolved) == 0 }
 
-// CountUnresolved returns the number of spans that are left to query.
-func (s *Session) CountUnresolved() int { return len(s.unresolved) }
-
-// KeepSample drops all but count consecutive unresolved spans from index on, cyclically. count must
-// not exceed CountUnresolved. The session's completion then says nothing about the dropped spans.
-func (s *Session) KeepSample(index, count int) {
-	s.unresolved = slices.Concat(s.unresolved[index:], s.unresolved[:index])[:count]
-}
-
 // BuildQuery returns the next query. The caller merges the records of its answer
 // and calls AddUnresolved before it uses the session again.
 func (s *Session) BuildQuery() []Fingerprint {
@@ -105,16 +96,6 @@ func (s *Session) AddUnresolved(fingerprints []Fingerprint) error {
 
 // AnswerQuery compares query with local. The answer has at most ring.BatchSize records.
 func AnswerQuery(local *ring.Ring, query []Fingerprint) (Answer, error) {
-	return answerQuery(local, query, ring.BatchSize)
-}
-
-// AnswerWithHashes is AnswerQuery without records: every differing span stays unresolved.
-// A requester that repeats its query thereby waits for the records in flight instead of fetching their spans.
-func AnswerWithHashes(local *ring.Ring, query []Fingerprint) (Answer, error) {
-	return answerQuery(local, query, 0)
-}
-
-func answerQuery(local *ring.Ring, query []Fingerprint, maxRecordCount int) (Answer, error) {
 	var answer Answer
 	if err := validateFingerprints(query, local, maxQueryHashCount); err != nil {
 		return answer, err
@@ -124,9 +105,9 @@ func answerQuery(local *ring.Ring, query []Fingerprint, maxRecordCount int) (Ans
 			switch hash := local.Hash(part); {
 			case hash == 0 || hash == remoteHash:
 			case remoteHash == 0 || len(fingerprint.Hashes) == 1:
-				answer.addSpan(local, part, ring.BatchSize, maxRecordCount)
+				answer.addSpan(local, part, ring.BatchSize)
 			default:
-				answer.addSpan(local, part, leafSize, maxRecordCount)
+				answer.addSpan(local, part, leafSize)
 			}
 		}
 	}
@@ -135,11 +116,11 @@ func answerQuery(local *ring.Ring, query []Fingerprint, maxRecordCount int) (Ans
 
 // addSpan adds the records of span, or splits it if it has more than maxCount.
 // A span that does not fit into the answer is left for a later query.
-func (a *Answer) addSpan(local *ring.Ring, span block.Span, maxCount, maxRecordCount int) {
+func (a *Answer) addSpan(local *ring.Ring, span block.Span, maxCount int) {
 	switch count := countRanges(local, span, maxCount); {
 	case count > maxCount:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, fanout))
-	case len(a.Records)+count > maxRecordCount:
+	case len(a.Records)+count > ring.BatchSize:
 		a.Unresolved = append(a.Unresolved, computeFingerprint(local, span, 1))
 	default:
 		a.Records = slices.AppendSeq(slices.Grow(a.Records, count), local.Ranges(span))

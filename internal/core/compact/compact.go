@@ -20,7 +20,6 @@
 package compact
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -100,9 +99,9 @@ func (h *hostList) findTable(domain hostid.Domain) (table *epoch.Epoch, firstRef
 	return nil, firstReference
 }
 
-// Encode encodes records and vector against the epochs that findEpoch returns, which may be nil.
-func Encode(records ring.Records, vector ring.Vector, findEpoch func(hostid.Domain) *epoch.Epoch) Update {
-	if len(records)+len(vector) == 0 {
+// Encode encodes records against the epochs that findEpoch returns, which may be nil.
+func Encode(records ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch) Update {
+	if len(records) == 0 {
 		return Update{}
 	}
 	var hosts hostList
@@ -136,55 +135,28 @@ func Encode(records ring.Records, vector ring.Vector, findEpoch func(hostid.Doma
 		}
 		rows[headerIndex], previous = header, record
 	}
-	sequences := hosts.encodeSequences(records, vector, findEpoch)
 	batch := &Batch{Checksum: hosts.checksum, Rows: rows}
 	for _, table := range hosts.tables {
 		batch.Tables = append(batch.Tables, Table{Domain: table.Domain, Number: table.Number})
 	}
-	return Update{batch, sequences}
+	return Update{batch, encodeSequences(records)}
 }
 
-func (h *hostList) encodeSequences(records ring.Records, vector ring.Vector, findEpoch func(hostid.Domain) *epoch.Epoch) []byte {
-	if len(vector) == 0 && !slices.ContainsFunc(records, func(record ring.Record) bool { return record.Sequence != 0 }) {
+func encodeSequences(records ring.Records) (data []byte) {
+	if !slices.ContainsFunc(records, func(record ring.Record) bool { return record.Sequence != 0 }) {
 		return nil
 	}
-	data, isEncoded := make([]byte, 0, 7*max(len(records), len(vector))), make([]bool, len(vector))
-	// A whole entry as the key would make the map several times slower. A collision only costs bytes.
-	var indexes map[uint64]int32
-	if len(records) > 0 {
-		indexes = make(map[uint64]int32, len(vector))
-		for index, entry := range vector {
-			indexes[hashEntry(entry)] = int32(index)
-		}
-	}
 	var previous ring.Writer
-	appendValue := func(value uint64, writer ring.Writer) {
+	for _, record := range records {
+		value, writer := uint64(record.Sequence)<<2, record.GetWriter()
 		if writer == getImpliedWriter(previous, writer.Author) {
-			data = binary.AppendUvarint(data, value<<1)
+			data = binary.AppendUvarint(data, value)
 		} else {
-			data = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, value<<1|1), writer.Incarnation)
+			data = binary.LittleEndian.AppendUint32(binary.AppendUvarint(data, value|1), writer.Incarnation)
 		}
 		previous = writer
 	}
-	for _, record := range records {
-		value := uint64(record.Sequence) << 1
-		entry := ring.VectorEntry{Writer: record.GetWriter(), Position: record.Sequence}
-		if index, found := indexes[hashEntry(entry)]; found && !isEncoded[index] && vector[index] == entry {
-			value, isEncoded[index] = value+1, true
-		}
-		appendValue(value, entry.Writer)
-	}
-	for index, entry := range vector {
-		if !isEncoded[index] {
-			data = h.appendID(data, entry.Writer.Author, findEpoch)
-			appendValue(uint64(entry.Position), entry.Writer)
-		}
-	}
 	return data
-}
-
-func hashEntry(entry ring.VectorEntry) uint64 {
-	return (uint64(entry.Writer.Author.Node)+uint64(entry.Writer.Incarnation))<<32 | uint64(entry.Position)
 }
 
 // getImpliedWriter returns the writer of author that needs no bytes after previous.
@@ -238,9 +210,20 @@ func findMemberIndex(members []*epoch.Member, id hostid.ID) (index int, found bo
 	return 0, false
 }
 
-// Decode returns the records, which the caller must validate, and the vector. The records
-// use the array of buffer, which may be nil. findEpoch returns nil for an epoch that it lacks.
-func (u Update) Decode(buffer ring.Records, findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
+// IsDecodable reports whether findEpoch has every table of the update.
+func (u Update) IsDecodable(findEpoch func(Table) *epoch.Epoch) bool {
+	return u.Batch == nil || !slices.ContainsFunc(u.Batch.Tables, func(name Table) bool { return findEpoch(name) == nil })
+}
+
+// Decode returns the records, which the caller must validate. They use the array
+// of buffer, which may be nil. findEpoch returns nil for an epoch that it lacks.
+func (u Update) Decode(buffer ring.Records, findEpoch func(Table) *epoch.Epoch) (ring.Records, error) {
+	records, _, err := u.DecodeWithVector(buffer, findEpoch)
+	return records, err
+}
+
+// DecodeWithVector is Decode that also returns the version vector of a daemon at cluster version 4.
+func (u Update) DecodeWithVector(buffer ring.Records, findEpoch func(Table) *epoch.Epoch) (ring.Records, ring.Vector, error) {
 	b := u.Batch
 	if b == nil {
 		return buffer[:0], nil, nil
@@ -310,7 +293,7 @@ func (d *decoder) readSequences(records ring.Records) ring.Vector {
 	if len(d.data) == 0 {
 		return nil
 	}
-	vector := make(ring.Vector, 0, cmp.Or(len(records), min(len(d.data)/3, ring.BatchSize)))
+	var vector ring.Vector
 	for index := range records {
 		record, value := &records[index], d.readWithIncarnation(records[index].Author, 2*math.MaxUint32+1)
 		if record.Incarnation, record.Sequence = d.writer.Incarnation, uint32(value>>1); value&1 != 0 {

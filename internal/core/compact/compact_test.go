@@ -29,12 +29,11 @@ func createTables() tableSet {
 }
 
 func (s tableSet) encodeRecords(records ring.Records) Update {
-	return Encode(records, nil, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
+	return Encode(records, func(domain hostid.Domain) *epoch.Epoch { return s[domain] })
 }
 
 func (s tableSet) decodeRecords(batch Update) (ring.Records, error) {
-	records, _, err := batch.Decode(ring.Records{}, func(name Table) *epoch.Epoch { return s[name.Domain] })
-	return records, err
+	return batch.Decode(ring.Records{}, func(name Table) *epoch.Epoch { return s[name.Domain] })
 }
 
 // generateRecords draws hosts from domainCount domains of nodeCount nodes, which may exceed the tables.
@@ -88,34 +87,37 @@ func TestTruncatedBatchIsRejected(t *testing.T) {
 	}
 }
 
-func TestSequencesAndVectorSurviveARoundTrip(t *testing.T) {
+func TestSequencesSurviveARoundTrip(t *testing.T) {
 	random, tables := rand.New(rand.NewPCG(1, 1)), createTables()
-	records, vector := generateRecords(random, 300, memberCount+20, 7), ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1)}, Position: 1<<32 - 1}}
+	records := generateRecords(random, 300, memberCount+20, 7)
 	for index := range records {
 		records[index].Sequence = random.Uint32() >> random.IntN(33)
 		records[index].Incarnation = []uint32{0, ring.FirstIncarnation, 0xf654_3210}[random.IntN(3)]
-		vector = append(vector, ring.VectorEntry{Writer: records[index].GetWriter(), Position: records[index].Sequence >> random.IntN(2)})
 	}
-	for _, expected := range []ring.Records{records, {}} {
-		update := Encode(expected, vector, func(domain hostid.Domain) *epoch.Epoch { return tables[domain] })
-		actual, actualVector, err := update.Decode(ring.Records{}, func(name Table) *epoch.Epoch { return tables[name.Domain] })
-		require.NoError(t, err)
-		require.Equal(t, expected, actual)
-		require.ElementsMatch(t, vector, actualVector)
-	}
+	actual, err := tables.decodeRecords(tables.encodeRecords(records))
+	require.NoError(t, err)
+	require.Equal(t, records, actual)
 }
 
-func TestTruncatedIncarnationIsRejected(t *testing.T) {
-	update := Encode(nil, ring.Vector{{Writer: ring.Writer{Author: hostid.NewPoolID(1), Incarnation: 7}, Position: 1}}, func(hostid.Domain) *epoch.Epoch { return nil })
+// The bytes are the encoding of commit 4c224661.
+func TestVectorOfClusterVersion4IsDecoded(t *testing.T) {
+	var hosts hostList
+	author := hostid.ID{Domain: 1, Epoch: 2, Node: 3}
+	hosts.addToChecksum(author)
+	update := Update{Batch: &Batch{Checksum: hosts.checksum}, Sequences: []byte{0, 1, 2, 3, 2*5 + 1, 7, 0, 0, 0}}
+	_, vector, err := update.DecodeWithVector(nil, nil)
+	require.NoError(t, err)
+	require.Equal(t, ring.Vector{{Writer: ring.Writer{Author: author, Incarnation: 7}, Position: 5}}, vector)
+
 	update.Sequences = update.Sequences[:len(update.Sequences)-1]
-	_, _, err := update.Decode(ring.Records{}, nil)
+	_, _, err = update.DecodeWithVector(nil, nil)
 	require.ErrorIs(t, err, errMalformed)
 }
 
 func TestFirstIncarnationTakesNoBytes(t *testing.T) {
 	countBytes := func(incarnation uint32) int {
 		record := ring.Record{Register: ring.Register{Author: hostid.ID{Domain: 1, Node: 1}, Incarnation: incarnation, Sequence: 1}}
-		return len(Encode(ring.Records{record, record}, nil, func(hostid.Domain) *epoch.Epoch { return nil }).Sequences)
+		return len(Encode(ring.Records{record, record}, func(hostid.Domain) *epoch.Epoch { return nil }).Sequences)
 	}
 	require.Equal(t, 2, countBytes(ring.FirstIncarnation))
 	require.Equal(t, 2+4, countBytes(0xf654_3210))

@@ -1,0 +1,136 @@
+package replica_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/compact"
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+)
+
+func createGrantAt(offset block.Offset) ring.Records {
+	records := createGrant(0)
+	records[0].Span = block.NewSpan(offset, offset+1)
+	return records
+}
+
+// mergeWave merges a wave with one grant, whose offset is also its ID.
+func mergeWave(t *testing.T, state *replica.Replica, base replica.WaveID, offset block.Offset, coveredEnd uint64) {
+	wave := replica.Wave{Base: base, ID: replica.WaveID(offset), Records: createGrantAt(offset), CoveredEnd: coveredEnd}
+	wave.Encoded = compact.Encode(wave.Records, state.Epoch)
+	require.NoError(t, state.MergeWave(wave, 1))
+}
+
+// listUncovered returns the first offset of each uncovered span of a wave.
+func listUncovered(t *testing.T, state *replica.Replica, id replica.WaveID) (offsets []block.Offset) {
+	checkpoint, found := state.History().FindCheckpoint(id)
+	require.True(t, found)
+	spans, isBounded := state.History().ListUncovered(checkpoint, math.MaxInt)
+	require.True(t, isBounded)
+	for _, span := range spans {
+		offsets = append(offsets, span.First)
+	}
+	return offsets
+}
+
+func TestWaveCoversAnOwnWriteOnlyOnceItNamesItsIndex(t *testing.T) {
+	var log memoryLog
+	state := createReplica(t, env.NewLog(&log))
+	mergeWave(t, state, 0, 10, state.History().End())
+	require.NoError(t, state.WriteRecords(createGrantAt(50)))
+	pushedEnd := state.History().End()
+	mergeWave(t, state, 10, 20, 0)
+	require.NoError(t, state.WriteRecords(createGrantAt(60)))
+	require.Equal(t, []block.Offset{50, 60}, listUncovered(t, state, 20))
+	mergeWave(t, state, 20, 30, pushedEnd)
+	require.Equal(t, []block.Offset{50, 20, 60, 30}, listUncovered(t, state, 10))
+
+	require.NoError(t, state.WriteRecords(createGrantAt(70)))
+	for _, restored := range append(restoreCopies(t, state, log), state) {
+		require.Equal(t, state.Ring().Digest(), restored.Ring().Digest())
+		require.Equal(t, []block.Offset{60, 70}, listUncovered(t, restored, 30))
+		require.True(t, restored.History().Includes(10))
+	}
+}
+
+func TestWaveOfAnotherRootDoesNotCoverTheWavesAfterItsBase(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	mergeWave(t, state, 0, 10, state.History().End())
+	mergeWave(t, state, 10, 20, 0)
+	mergeWave(t, state, 10, 30, 0)
+	require.Equal(t, []block.Offset{20}, listUncovered(t, state, 30))
+	require.Equal(t, []block.Offset{30}, listUncovered(t, state, 20))
+}
+
+func TestPulledWaveDoesNotCoverThePeersUncoveredSpans(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	mergeWave(t, state, 0, 10, state.History().End())
+	base, chain := state.History().GetNewestCheckpoint(), state.History().StartChain()
+	pulled := slices.Concat(createGrantAt(20), createGrantAt(50))
+	require.NoError(t, state.MergePulledRecords(pulled, []block.Span{pulled[1].Span}, 1, chain))
+	state.RecordPulledWave(20, base, chain)
+	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 20))
+	require.Equal(t, base.CoveredEnd(), state.History().GetNewestCheckpoint().CoveredEnd())
+}
+
+func TestWaveWithAReplacedMemberTableSurvivesARestart(t *testing.T) {
+	var log memoryLog
+	state := createReplica(t, env.NewLog(&log))
+	wave := replica.Wave{ID: 10, Records: createGrantAt(10)}
+	wave.Encoded = compact.Encode(wave.Records, state.Epoch)
+	require.NoError(t, state.StoreEpoch(computeNext(state, state.Epoch(1)), 1))
+	require.NoError(t, state.MergeWave(wave, 1))
+	require.Equal(t, state.Ring().Digest(), restoreCopies(t, state, log)[0].Ring().Digest())
+}
+
+func TestCheckpointIsUnboundedOnceItsChangesAreDiscarded(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	mergeWave(t, state, 0, 10, state.History().End())
+	checkpoint, records := state.History().GetNewestCheckpoint(), createGrantAt(50)
+	for state.History().IsBounded(checkpoint) {
+		records[0].Version.Counter++
+		require.NoError(t, state.MergeRecords(records, 1))
+		require.Less(t, state.History().End(), uint64(50_000))
+	}
+	_, isComplete := state.History().ListMissing(checkpoint, 0, 2)
+	require.False(t, isComplete)
+	require.True(t, state.History().Includes(10))
+}
+
+func TestDroppedRecordsResetTheCheckpoints(t *testing.T) {
+	var log memoryLog
+	state := createReplica(t, env.NewLog(&log))
+	original, extended := *state.Plan(), *state.Plan()
+	extended.Revision, extended.Domain = 1, 1
+	extended.Entries = append(slices.Clone(original.Entries), block.Entry{Base: original.Size(), Block: createBlock(t, "10.99.0.0/24")})
+	require.NoError(t, state.StorePlan(&extended, 1))
+	dropped := original.Size() + 10
+	mergeWave(t, state, 0, dropped, 0)
+	digest := state.Ring().Digest()
+
+	require.NoError(t, state.StoreClosures(&epoch.Closures{Elements: []epoch.Closure{{ID: 1, Open: []hostid.Domain{2}, Candidate: 2}}}, 1))
+	original.Revision, original.Domain = 2, 2
+	require.NoError(t, state.StorePlan(&original, 1))
+	for _, restored := range append(restoreCopies(t, state, log), state) {
+		require.False(t, restored.History().Includes(replica.WaveID(dropped)))
+		require.False(t, restored.History().Includes(digest))
+	}
+}
+
+func TestRecordsHaveSequencesOnlyWhilePeersMayKeepVersionVectors(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	state.SetIncarnation(7)
+	numbered, unnumbered := createGrantAt(10), createGrantAt(20)
+	state.NumberRecords(numbered)
+	require.NoError(t, state.RaiseVersion(replica.Version5))
+	state.NumberRecords(unnumbered)
+	require.Equal(t, []uint32{7, 1, 0, 0}, []uint32{numbered[0].Incarnation, numbered[0].Sequence, unnumbered[0].Incarnation, unnumbered[0].Sequence})
+}

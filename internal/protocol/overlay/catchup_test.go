@@ -1,0 +1,141 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/knownbug"
+)
+
+// fragmentRing makes all hosts together write about recordCount records.
+func (f *fleet) fragmentRing(recordCount int) {
+	for _, author := range f.hosts {
+		f.writeRecords(author, recordCount/len(f.hosts))
+	}
+	f.runFor(settleTime)
+}
+
+func (f *fleet) computePullRatio() float64 {
+	return float64(f.counters["overlay.records_pulled"]) / float64(f.counters["overlay.new_records_pulled"])
+}
+
+func TestPullFetchesLittleMoreThanWhatWasMissed(t *testing.T) {
+	t.Parallel()
+	// After a split, each of the four links between the sites may fetch the difference once.
+	// Each new link and each new parent also fetches the records that no wave has covered yet.
+	for name, maxRatio := range map[string]float64{"site_split": 4.2, "paused_tenth": 1.8} {
+		f := startCluster(t, 1, fleetCIDR, 20, 10)
+		f.fragmentRing(20_000)
+		f.measureHeal(listFaults()[name], 9*time.Second, 300)
+		f.runGrants(300, 10*time.Second)
+		assert.Zero(t, f.counters["overlay.ring_comparisons"])
+		assert.Less(t, f.computePullRatio(), maxRatio, name)
+	}
+}
+
+func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 20, 10)
+	f.fragmentRing(20_000)
+	f.network.CPUShare = 0.002
+	restarted := f.shuffleHosts()[:7]
+	f.killHosts(restarted...)
+	f.runGrants(400, 10*time.Second)
+	f.startHosts(restarted...)
+	clear(f.counters)
+	f.runGrants(400, 25*time.Second)
+	f.runUntil(2*time.Minute, "convergence", f.isConverged)
+	var violation error
+	if ratio := f.computePullRatio(); ratio > 2 {
+		violation = fmt.Errorf("the hosts have pulled %.1f records for each new one", ratio)
+	}
+	knownbug.ExpectFailure(t, "K28", violation, "records for each new one")
+}
+
+// Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.
+func TestRestartedHostPullsOnlyWhatItMissed(t *testing.T) {
+	t.Parallel()
+	// A later record may split a missed one.
+	const missedCount, maxRepeatedCount = 100, 10
+	for randomSeed := range uint64(10) {
+		f := startCluster(t, randomSeed, fleetCIDR, 10)
+		f.runGrants(1000, 2*time.Second)
+		f.runFor(settleTime)
+		f.writeRecords(f.hosts[5], 1)
+		f.runFor(time.Second)
+		f.killHosts(f.hosts[5])
+		f.writeRecords(f.hosts[0], missedCount)
+		f.runFor(time.Second)
+		clear(f.counters)
+		f.startHosts(f.hosts[5])
+		f.runUntil(time.Second, "convergence", f.isConverged)
+		assert.LessOrEqual(t, int(f.counters["overlay.records_pulled"]), missedCount+maxRepeatedCount, "seed %d", randomSeed)
+	}
+}
+
+func TestRestartedHostPullsLittleFromABusyRing(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(10) {
+		f := startCluster(t, randomSeed+1, fleetCIDR, 10)
+		f.runGrants(1000, 5*time.Second)
+		f.runUntil(2*time.Second, "the last wave", f.isConverged)
+		f.writeRecords(f.hosts[5], 1)
+		f.runFor(time.Second)
+		f.killHosts(f.hosts[5])
+		f.writeRecords(f.hosts[0], 100)
+		// The running hosts keep the previous counters.
+		peerCounters := f.counters
+		f.counters = env.Counters{}
+		f.startHosts(f.hosts[5])
+		f.runUntil(2*time.Second, "convergence", f.isConverged)
+		assert.Less(t, int(f.counters["overlay.records_pulled"]), 400, "seed %d", randomSeed+1)
+		// Each of the 8 other hosts may fetch the 100 new records before their push arrives.
+		assert.LessOrEqual(t, int(peerCounters["overlay.records_pulled"]), 8*100, "seed %d", randomSeed+1)
+	}
+}
+
+// The record stands for a write of a process that a restore has erased from the disk.
+func TestRebootedHostPullsARecordOfItsOtherProcess(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 2)
+	rebooted, holder, witnessCount := f.hosts[0], f.hosts[1], 0
+	hidden := f.generateRecords(rebooted, 1)[0]
+	f.writeRecords(rebooted, 1)
+	f.runFor(settleTime)
+	f.partitionHosts([]*host{holder})
+	f.runFor(settleTime)
+	require.NoError(t, holder.state.WriteRecords(ring.Records{hidden}))
+	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
+	rebooted.Subscribe(messaging.Observer{Connected: func(messaging.Peer) {
+		witnessCount++
+		assert.True(t, rebooted.state.Ring().Lookup(hidden.First) == hidden.Register)
+	}})
+	f.healNetwork()
+	f.runFor(settleTime)
+	assert.Positive(t, witnessCount)
+}
+
+func TestRingOfAnUpgradedClusterIsNotFetchedAgain(t *testing.T) {
+	t.Parallel()
+	f := startClusterAt(t, replica.Version4, 1, fleetCIDR, 4)
+	f.writeRecords(f.hosts[3], 8192)
+	f.runFor(settleTime)
+	require.NoError(t, f.hosts[0].state.RaiseVersion(replica.Version5))
+	f.runFor(settleTime)
+	f.partitionHosts(f.hosts[:1])
+	f.runFor(settleTime)
+	f.writeRecords(f.hosts[0], 1)
+	clear(f.counters)
+	f.healNetwork()
+	f.runFor(2 * settleTime)
+	assert.True(t, f.isConverged())
+	assert.Less(t, int(f.counters["overlay.records_pulled"]), 1000)
+}

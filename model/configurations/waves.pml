@@ -1,0 +1,2 @@
+/* Waves from any root, receipts, pulls in pages and dropped records. */
+#include "../waves/model.pml"
