@@ -27,7 +27,7 @@ import (
 
 const (
 	causalKind    = messaging.KindProposal
-	epochKind     = messaging.KindPoll
+	epochKind     = messaging.KindNotice
 	nonCausalKind = messaging.KindSpaceRequest
 
 	siteDelay      = 250 * time.Microsecond
