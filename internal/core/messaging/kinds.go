@@ -132,4 +132,3 @@ func (k Kind) NeedsOnlyEpochs() bool {
 		return false
 	}
 }
-
