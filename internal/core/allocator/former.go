@@ -1,7 +1,9 @@
 package allocator
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -88,8 +90,8 @@ func (a *Allocator) selectFormerOrFree(request Request, pool *poolState) (_ bloc
 	return offset, isFound, nil
 }
 
-// captureFormers drops the expired former holders, and returns the others. It adds their names to quarantined.
-func (a *Allocator) captureFormers(quarantined []quarantine.Release) (formers []quarantine.Release) {
+// captureFormers drops the expired former holders, and returns the others.
+func (a *Allocator) captureFormers() (formers []quarantine.Release) {
 	for offset, former := range a.formers.byOffset {
 		if !a.holds.IsOwned(offset) || a.loop.Now()-former.releasedAt > formerRetention {
 			a.formers.removeOffset(offset)
@@ -98,10 +100,17 @@ func (a *Allocator) captureFormers(quarantined []quarantine.Release) (formers []
 		attributes := Attributes{Name: former.Name, Network: former.Network}
 		formers = append(formers, quarantine.Release{Offset: offset, ID: former.ID, Boot: former.Boot, Attributes: attributes})
 	}
-	for index, release := range quarantined {
-		if former := a.formers.byOffset[release.Offset]; former != nil {
+	return formers
+}
+
+// addFormerNames gives each of quarantined, which is sorted by offset, the name of its former holder.
+func addFormerNames(quarantined, formers []quarantine.Release) {
+	for _, former := range formers {
+		index, isFound := slices.BinarySearchFunc(quarantined, former.Offset, func(release quarantine.Release, offset block.Offset) int {
+			return cmp.Compare(release.Offset, offset)
+		})
+		if isFound {
 			quarantined[index].Name, quarantined[index].Network = former.Name, former.Network
 		}
 	}
-	return formers
 }

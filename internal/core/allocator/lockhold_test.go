@@ -11,7 +11,6 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/quarantine"
-	"ringlet/internal/testing/knownbug"
 )
 
 // With one processor, the other goroutine runs only when BeginScan yields.
@@ -70,9 +69,45 @@ func TestRequestsRunWhileASnapshotCopiesGatedAddresses(t *testing.T) {
 		return requestCount.Load()
 	}
 	// A preemption just after CaptureSnapshot can raise one count.
-	var violation error
-	if requestCount := min(countRequests(), countRequests(), countRequests()); requestCount < batchCount/2 {
-		violation = fmt.Errorf("%d requests ran while a snapshot copied %d gated addresses", requestCount, batchCount*quarantine.BatchSize)
+	requestCount := min(countRequests(), countRequests(), countRequests())
+	require.GreaterOrEqual(t, requestCount, int64(batchCount/2), "requests that ran while a snapshot copied the gated addresses")
+}
+
+// With one processor, the other goroutine makes its changes when CaptureSnapshot first yields.
+func TestSnapshotHasTheReleasesOfItsCutDespiteLaterRequests(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const count = 8 * quarantine.BatchSize
+	f := newReleasedFixture(t, count)
+	expected := f.CaptureSnapshot(func() {}).releases
+	require.Len(t, expected, count)
+	var requester sync.WaitGroup
+	var hasChanged atomic.Bool
+	captured := f.CaptureSnapshot(func() {
+		requester.Go(func() {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			for offset := block.Offset(10); offset < 10+count; offset += 2 {
+				f.applyAssign(fmt.Sprint("claimant", offset), offset)
+				if offset%4 == 0 {
+					f.applyRelease(offset)
+				}
+			}
+			hasChanged.Store(true)
+		})
+	})
+	require.True(t, hasChanged.Load())
+	requester.Wait()
+	require.Equal(t, expected, captured.releases)
+}
+
+func TestReleaseOfAStaticAddressRequestsAnUrgentScan(t *testing.T) {
+	for _, isStatic := range []bool{false, true} {
+		f := newFixture(t, block.NewSpan(10, 100))
+		var urgencies []bool
+		f.Quarantine.EnableGate(func(isUrgent bool) { urgencies = append(urgencies, isUrgent) })
+		_, err := f.Allocate(Request{ID: "database", IsClaim: true, Offset: 20, IsStatic: isStatic})
+		require.NoError(t, err)
+		f.Release("database")
+		require.Equal(t, isStatic, urgencies[len(urgencies)-1])
 	}
-	knownbug.ExpectFailure(t, "N381", violation, "requests ran while a snapshot copied")
 }

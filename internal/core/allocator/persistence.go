@@ -89,10 +89,18 @@ type Snapshot struct {
 func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 	buffer := a.quarantined.NewSnapshotBuffer()
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	markCut()
+	snapshot := a.copyState()
+	// This unlocks the mutex.
+	snapshot.releases = a.quarantined.CaptureReleases(buffer)
+	addFormerNames(snapshot.releases, snapshot.formers)
+	return snapshot
+}
+
+// copyState returns a Snapshot without its releases.
+func (a *Allocator) copyState() Snapshot {
 	a.holds.ExpireReuseDelays(a.loop.Now())
-	quarantined, releases := a.quarantined.CaptureSnapshot(buffer)
+	quarantined := a.quarantined.ListSavedOffsets()
 	delayed := a.holds.CopyFree(hold.TierDelayed).ToArray()
 	deferred := a.holds.CopyFree(hold.TierDeferred).CopyIntersection(a.holds.GetHeld(hold.ReuseDelay)).ToArray()
 	requested := slices.DeleteFunc(a.holds.GetHeld(hold.Requested).ToArray(), func(offset block.Offset) bool {
@@ -102,7 +110,7 @@ func (a *Allocator) CaptureSnapshot(markCut func()) Snapshot {
 		boot: a.boot, changes: a.changes, owned: slices.Collect(a.holds.GetOwned().Spans()),
 		allocations: a.copyAllocations(), pinned: a.holds.GetHeld(hold.Pinned).ToArray(),
 		released: slices.Concat(delayed, deferred, a.holds.CopyFree(hold.TierPinned).ToArray(), quarantined),
-		releases: releases, formers: a.captureFormers(releases), requested: requested,
+		formers:  a.captureFormers(), requested: requested,
 	}
 }
 

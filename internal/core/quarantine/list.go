@@ -11,7 +11,6 @@ package quarantine
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -105,6 +104,8 @@ type List struct {
 	// An element is obsolete unless the record of its offset has its number.
 	order      []recordKey
 	lastNumber uint64
+	// capture is not nil while CaptureReleases runs.
+	capture *capture
 	// unreserved holds the quarantined addresses without a record, because a reservation of any size can end.
 	// unreservedScanCount counts the scans that began too early for them.
 	unreserved          block.Set
@@ -151,6 +152,10 @@ func (l *List) AddRelease(release Release) {
 	l.addRecord(release)
 	l.countUnscanned(l.holds.FindIndex(release.Offset), 1)
 	l.RequestScanIfNeeded()
+	// The next request for a static address can use no other, and may follow at any time.
+	if l.holds.HasHold(hold.Pinned, release.Offset) {
+		l.postScanRequest(true)
+	}
 }
 
 func (l *List) addRecord(release Release) {
@@ -159,6 +164,7 @@ func (l *List) addRecord(release Release) {
 	// Docker moves each interface from the host, which gives its namespace a peer ID. So every scan reads it.
 	isUnlocated := !hasOwnNamespace && release.Kind != container.KindDocker
 	entry := Entry{Offset: offset, ReleasedID: release.ID, Namespace: release.Namespace, Since: l.config.Loop.Now()}
+	l.preserveForSnapshot(offset)
 	l.lastNumber++
 	l.records[offset] = record{
 		Entry:                entry,
@@ -191,6 +197,7 @@ func (l *List) AddUnreserved(offsets *block.Set) {
 // RecordAllocation must precede the hold.Allocated of offset, which ends its quarantine.
 func (l *List) RecordAllocation(offset block.Offset) {
 	if l.holds.HasHold(hold.Quarantined, offset) {
+		l.preserveForSnapshot(offset)
 		delete(l.records, offset)
 		l.unreserved.Remove(offset)
 	}
@@ -284,31 +291,6 @@ func (l *List) postScanRequest(isUrgent bool) {
 		l.isRequested, l.isUrgent = true, isUrgent
 		l.config.Loop.Post(func() { l.requestScan(isUrgent) })
 	}
-}
-
-// NewSnapshotBuffer returns the argument of CaptureSnapshot. It locks Config.Mutex itself, and only
-// briefly: requests must wait neither for the growth of the buffer nor for its page faults.
-func (l *List) NewSnapshotBuffer() []Release {
-	l.config.Mutex.Lock()
-	recordCount := len(l.records)
-	l.config.Mutex.Unlock()
-	buffer := slices.Grow([]Release(nil), recordCount+recordCount/8)
-	clear(buffer[:cap(buffer)])
-	return buffer
-}
-
-// CaptureSnapshot returns the addresses to quarantine after a restart, and appends to buffer those of their
-// holders that may still have the address. The first scan covers the unreserved addresses anyway.
-func (l *List) CaptureSnapshot(buffer []Release) (offsets []block.Offset, releases []Release) {
-	for offset, released := range l.records {
-		mayBeStarting := released.earlierPass == PassPresumed && released.configurationTimeout > 0
-		if released.ReleasedID != "" && (released.earlierPass == notPassed || mayBeStarting) {
-			attributes := container.Attributes{Namespace: released.Namespace}
-			attributes.ConfigurationTimeout = released.configurationTimeout
-			buffer = append(buffer, Release{offset, released.ReleasedID, released.boot, attributes})
-		}
-	}
-	return l.holds.GetHeld(hold.Quarantined).CopyDifference(&l.unreserved).ToArray(), buffer
 }
 
 // CheckInvariants returns an error if the records differ from the holds.
