@@ -107,7 +107,7 @@ func measureAttachers(variants []attacher, sandboxes []*sandbox, rate int) error
 // runAtRate calls run for each sandbox in an open loop, or one after another if rate is 0.
 func runAtRate(sandboxes []*sandbox, rate int, run func(*sandbox) error) ([]time.Duration, error) {
 	runtime.GC()
-	time.Sleep(settleDelay + min(time.Duration(rate)*settleDelay, time.Second))
+	time.Sleep(settleDelay + time.Duration(rate)*time.Second/burstCount)
 	latencies := make([]time.Duration, len(sandboxes))
 	var group errgroup.Group
 	startTime := time.Now()
