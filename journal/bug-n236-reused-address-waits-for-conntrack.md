@@ -1,6 +1,6 @@
 # N236: starts on a nearly full host waited for a conntrack dump
 
-**Status.** Partly fixed.
+**Status.** Fixed, except for a reuse within one dump of the address's scan. The last section has the second fix.
 
 **Found by.** A model that acted as a tester of the fixes, and `benchmark-local --suites gate`.
 
@@ -21,3 +21,11 @@
 **Why the wait stays.** Until the request arrives, the daemon cannot tell a reload, whose flows must stay, from a reuse, whose flows must end before the reply. The kernel indexes flows only by their whole tuple, so finding those of one address visits the whole table between the request and the reply. Only a copy of the table in the daemon, fed by an event for every connection of the host, would avoid that. It was not tried.
 
 **Failed attempt.** With the kernel's dump filter, the two passes for one IPv4 address took 118 to 138 ms over 100,000 flows on a busy machine, instead of 290 to 300 ms. That is still far above 10 ms, and it grows with each address and family, so it was not kept.
+
+## Listing in advance
+
+The argument above missed that finding the flows and deleting them are two steps, and that only the second must know who gets the address. The daemon now lists them when the address passes the gate, and the request deletes that list by tuple and ID. The release of a static address also starts its scan at once, instead of within a second. [busy-host.md](busy-host.md) has the design and the figures.
+
+**Tests.** `TestReuseWaitsOnlyForTheRestOfTheDumpThatFollowsTheScan`, `TestListedFlowsStayWhenTheirOwnerGetsTheAddressAgain`, `TestDumpThatOutlastsAReuseSparesTheNextHoldersFlows` and `TestReleaseOfAStaticAddressRequestsAnUrgentScan`.
+
+**What remains.** A request that arrives before the listing has ended waits for it. `TestImmediateReuseDoesNotWaitForAConntrackDump` stays the expected failure, and now runs the real worker against a simulated table.

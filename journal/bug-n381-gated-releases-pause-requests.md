@@ -12,6 +12,6 @@
 
 **Cost.** None. Such a snapshot is still over a megabyte larger than that of a80d4a5, and its memory starts a garbage collection.
 
-**Still open.** A snapshot still copies every gated release in one hold of the mutex, so requests can be late. The README lists this with [K34](bug-k34-late-starts.md). `TestRequestsRunWhileASnapshotCopiesGatedAddresses` is the expected failure.
+**Second fix.** A snapshot copied every gated release in one hold of the mutex. It now lets requests run after each 128. A request that removes or replaces a record first hands it to the running capture, which ignores records that are newer than its cut and drops duplicates at the end. So the copy matches its position in the log, which the attempt below lacked. `TestRequestsRunWhileASnapshotCopiesGatedAddresses` was the expected failure, and `TestSnapshotHasTheReleasesOfItsCutDespiteLaterRequests` checks the cut. The allocations and the former holders are still copied in one hold.
 
 **Failed attempt.** The snapshot let requests run after each 128 entries. That passed the test, but the copy no longer matched its position in the log: 100 claims during it removed 100 of 8,192 releases. If power failed before those claims were saved, the gate would lack those releases' namespaces. That risks a duplicate to save under 2 ms, so it was not committed.

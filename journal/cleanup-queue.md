@@ -33,7 +33,7 @@ The first scan of a daemon also covers free addresses, which earlier releases co
 
 They moved unchanged. They stay after the release, because `podman network reload` must keep its connections ([N206](bug-n206-network-reload.md)), and they place no hold. A request that gets such an address waits for their deletion, for at most 1 s ([N236](bug-n236-reused-address-waits-for-conntrack.md)).
 
-**The next step** removes that wait. An address enters the queue once its interface and its mappings are gone, so from then on Ringlet's rules translate no new flow to it, and a listing stays valid. `staleFlows.runDeletions` is woken at that moment. It can list the flows into `flowOwner` without deleting them, and `AwaitFlowDeletion` then deletes them by tuple. A prototype of that took the median ADD from 229 to 8.8 ms beside 100,000 flows. Only a reuse within one dump of the scan would still wait.
+An address enters the queue once its interface and its mappings are gone, so from then on Ringlet's rules translate no new flow to it, and a listing stays valid. The queue therefore [lists its flows at once](busy-host.md#conntrack-entries), and the request only deletes them.
 
 ## Cost
 

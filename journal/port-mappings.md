@@ -41,4 +41,4 @@ The target of 1.5 was met in two of three runs, and missed beside 600 containers
 
 ## Not done
 
-An ADD with a UDP port beside a large conntrack table was not timed. The kernel's dump filter would shorten it by about half ([N236](bug-n236-reused-address-waits-for-conntrack.md)). SCTP is tested with a raw INIT chunk, and `portmap`'s backend `nftables` with rules written from its source, since the tested kernel and Debian's release lack them.
+The daemon has since [taken over the dump for a UDP port](busy-host.md#udp-ports). SCTP is tested with a raw INIT chunk, and `portmap`'s backend `nftables` with rules written from its source, since the tested kernel and Debian's release lack them.

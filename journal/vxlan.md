@@ -57,7 +57,7 @@ A previous owner relays by its own routes. If the new owner has not yet learned 
 
 ## IPv6 routes and the kernel's walk
 
-The kernel walks all IPv6 routes of a namespace whenever an interface comes up. The tunnel's IPv6 routes are still in the host's namespace, so a dual-stack start in a large fleet is as slow as with `all`. The layout lets them move without a change on the wire: a second macvlan interface of `ringlet-vxlan` can be in another namespace, which holds the nexthop objects and the routes, while the host has one route to that namespace. A prototype with `ip` commands carried packets:
+The kernel walks all IPv6 routes of a namespace whenever an interface comes up. The tunnel's IPv6 routes are in the host's namespace, so a dual-stack start in a large fleet was as slow as with `all`. The layout lets them move without a change on the wire: a second macvlan interface of `ringlet-vxlan` can be in another namespace, which holds the nexthop objects and the routes, while the host has one route to that namespace. A prototype with `ip` commands carried packets:
 
 | 150,000 IPv6 routes | `ip link set up` of a veth, median of 21 |
 |---|---|
@@ -65,7 +65,7 @@ The kernel walks all IPv6 routes of a namespace whenever an interface comes up. 
 | In the host's namespace | 30 ms |
 | In a second namespace | 3.4 ms |
 
-Remaining steps: keep that namespace alive while the daemon is down, with a mount that also outlives the chart's pod; open a second `routetable.Table` and watcher in it; move the IPv6 routes of table 83 there; and measure the extra hop. An `encap bpf` route with an LPM map would need no mount, but was not tried.
+That was not built. It needs a mount that outlives the daemon and the chart's pod, and would not cover direct or BGP routes. ADD now [avoids the walk itself](busy-host.md#the-walk-of-all-ipv6-routes), in every mode. The second namespace would still spare DEL its two walks.
 
 ## Wrong guesses
 
