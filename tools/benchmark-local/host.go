@@ -167,7 +167,9 @@ func measureIdleHost(r *hostRun) error {
 
 // measureFullHost deletes a container before each ADD, so that an address returns after 2 s.
 func measureFullHost(r *hostRun) error {
-	const count = 25
+	// Most of a round reuses the addresses of that round. startDelay gives each
+	// variant's ADD the same distance from the start of the DEL, however soon that returns.
+	const count, startDelay = 50, time.Second / replacementRate / 2
 	// The block's first and last address and its gateway are not usable.
 	usableCount := 1<<(32-fullHostBlock.Bits()) - 3
 	if err := cmp.Or(r.daemon.holdAddresses(usableCount-fullHostFreeCount-count), createFlows(busyFlowCount)); err != nil {
@@ -189,10 +191,11 @@ func measureFullHost(r *hostRun) error {
 		running[index], spare, adds = starting, stopping, make([]time.Duration, count)
 		r.renewContainers(starting)
 		_, err = runAtRate(stopping, replacementRate, func(target *sandbox) (err error) {
-			position := slices.Index(stopping, target)
+			position, startTime := slices.Index(stopping, target), time.Now().Add(startDelay)
 			if err := r.variants[index].detach(target); err != nil {
 				return err
 			}
+			time.Sleep(time.Until(startTime))
 			adds[position], err = timeCall(func() error { return r.variants[index].attach(starting[position]) })()
 			return err
 		})
