@@ -19,7 +19,7 @@ var storageMutations = []Mutation{
 	removeTestedRule("no-directory-sync", Test{"internal/platform/storage/filesystem", "."},
 		Edit{"platform/storage/filesystem/os.go", "directory.Sync(), ", ""}),
 	removeTestedRule("snapshot-cut-before-lock", Test{"internal/core/allocator", "TestSnapshotCut"},
-		Edit{"core/allocator/persistence.go", "\ta.mutex.Lock()\n\tmarkCut()", "markCut(); a.mutex.Lock(); defer a.mutex.Unlock()"}),
+		Edit{"core/allocator/persistence.go", "\ta.mutex.Lock()\n\tmarkCut()", "markCut(); a.mutex.Lock()"}),
 	removeTestedRule("snapshot-cut-after-copy", Test{"internal/protocol/node", "TestSnapshotCut"},
 		Edit{"protocol/node/persistence.go", "CaptureSnapshot(markCut)", "CaptureSnapshot(func() {}); markCut()"}),
 	removeTestedRule("frames-before-marker-sync", Test{"internal/daemon", "TestGrantWaitsFor"},
