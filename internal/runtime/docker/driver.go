@@ -110,6 +110,9 @@ func (d *Driver) requestPool(call methodCall) (response, error) {
 	if err != nil {
 		return nil, err
 	}
+	if namedPool != nil && selected.offsets != nil && !selected.offsets.Intersects(&plan.CollectPoolOffsets(namedPool.Name).Bitmap) {
+		return nil, fmt.Errorf("--subnet %s has no address of pool %q; omit it, or name that pool's block", selected, namedPool.Name)
+	}
 	if call.Pool == "" {
 		d.mutex.Lock()
 		isExhausted := d.unnamedPoolCount == maxUnnamedPoolCount

@@ -83,6 +83,7 @@ type Report struct {
 
 	Latency LatencyReport `json:"latency"`
 	Supply  SupplyReport  `json:"supply"`
+	Pools   *PoolReport   `json:"pools,omitempty"`
 	// PropagationMilliseconds covers the ring records that no partition delayed.
 	PropagationMilliseconds Distribution    `json:"propagation_ms"`
 	Refusals                RefusalCounts   `json:"refusals"`
@@ -132,6 +133,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
 	report.Depots = r.measureDepots()
+	report.Pools = r.measurePools()
 	report.Supply = r.measureSupply(holdings, report.Resources.Counters)
 	report.PropagationMilliseconds = r.measurePropagation()
 	report.RangeCounts = r.listRangeCounts()

@@ -160,6 +160,10 @@ func TestRefusal(t *testing.T) {
 			b.addRefusal(5, 0)
 			b.records[len(b.records)-2].Message = "not admitted"
 		}},
+		{"donor has only addresses outside the pool", "", func(b *historyBuilder) {
+			b.addRefusal(5, 0)
+			b.records[len(b.records)-2].Pool = "red"
+		}},
 		{"after the deadline", "refusal/slow", func(b *historyBuilder) {
 			b.addRequest(trace.Allocate, "x", "web", 1, localapi.NoSpace).Duration = toOffset(2.1)
 		}},
@@ -360,6 +364,20 @@ func TestAddressPlan(t *testing.T) {
 			b.addHolding("x", "before", 4, 20, 9)
 			b.addHolding("x", "in", 6, 20, 10)
 			b.addHolding("x", "after", 11, 20, 11)
+		}},
+		{"ordinary allocations before, in and after a pool", "refusal/wrong", func(b *historyBuilder) {
+			addCommand(b, 5, "pool add red 10.0.0.8/29")
+			addCommand(b, 10, "pool remove red")
+			b.addHolding("x", "before", 4, 20, 9)
+			b.addHolding("x", "in", 6, 20, 10)
+			b.addHolding("x", "after", 11, 20, 11)
+		}},
+		{"allocations inside and outside their pool", "refusal/wrong", func(b *historyBuilder) {
+			addCommand(b, 5, "pool add red 10.0.0.8/29")
+			for _, octet := range []byte{9, 16} {
+				b.addAllocation("x", fmt.Sprint(octet), 6, octet).Pool = "red"
+				b.addToFinalListing("x", fmt.Sprint(octet), octet)
+			}
 		}},
 		{"static reservation, with and without a claim", "refusal/reserved", func(b *historyBuilder) {
 			addCommand(b, 5, "reserve 10.0.0.8/29 --static")

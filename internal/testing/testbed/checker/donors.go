@@ -34,29 +34,34 @@ type requestTimes struct{ sent, done []history.Microseconds }
 type donorFinder struct {
 	run            *run
 	timesByKind    map[requestKind]requestTimes
-	donorsByBucket map[history.Microseconds][]donor
+	donorsByBucket map[poolBucket][]donor
 	results        map[donorQuery]donor
 }
 
 type donorQuery struct {
 	recipient *host
-	bucket    history.Microseconds
+	poolBucket
+}
+
+type poolBucket struct {
+	pool   string
+	bucket history.Microseconds
 }
 
 func newDonorFinder(r *run) *donorFinder {
-	return &donorFinder{r, map[requestKind]requestTimes{}, map[history.Microseconds][]donor{}, map[donorQuery]donor{}}
+	return &donorFinder{r, map[requestKind]requestTimes{}, map[poolBucket][]donor{}, map[donorQuery]donor{}}
 }
 
-// findDonor returns a host that recipient could reach, and that had free space,
+// findDonor returns a host that recipient could reach, and that had free space in pool,
 // throughout needlessWindow before refusedAt. It prefers one that could grant.
-func (f *donorFinder) findDonor(recipient *host, refusedAt history.Microseconds) donor {
-	query := donorQuery{recipient, refusedAt - refusedAt%donorBucket}
+func (f *donorFinder) findDonor(recipient *host, pool string, refusedAt history.Microseconds) donor {
+	query := donorQuery{recipient, poolBucket{pool, refusedAt - refusedAt%donorBucket}}
 	best, isCached := f.results[query]
 	window := Interval{query.bucket - needlessWindow - f.run.skew, query.bucket + donorBucket + f.run.skew}
 	if isCached || !recipient.wasServing(window) {
 		return best
 	}
-	for _, candidate := range f.listDonors(query.bucket, window) {
+	for _, candidate := range f.listDonors(query.poolBucket, window) {
 		if !f.run.wereConnected(recipient, candidate.host, window) {
 			continue
 		}
@@ -69,11 +74,11 @@ func (f *donorFinder) findDonor(recipient *host, refusedAt history.Microseconds)
 	return best
 }
 
-func (f *donorFinder) listDonors(bucket history.Microseconds, window Interval) []donor {
+func (f *donorFinder) listDonors(bucket poolBucket, window Interval) []donor {
 	donors, isCached := f.donorsByBucket[bucket]
 	if !isCached {
 		for _, h := range f.run.hosts {
-			if freeCount := f.boundFreeCount(h, window); freeCount > 0 {
+			if freeCount := f.boundFreeCount(h, bucket.pool, window); freeCount > 0 {
 				donors = append(donors, donor{host: h, freeCount: freeCount})
 			}
 		}
@@ -84,12 +89,12 @@ func (f *donorFinder) listDonors(bucket history.Microseconds, window Interval) [
 
 // boundFreeCount returns a lower bound on the free count of h throughout
 // window, which consecutive samples must cover.
-func (f *donorFinder) boundFreeCount(h *host, window Interval) int {
+func (f *donorFinder) boundFreeCount(h *host, pool string, window Interval) int {
 	samples := h.listSamplesAround(window)
 	if len(samples) == 0 || !h.wasServing(Interval{samples[0].From, samples[len(samples)-1].Until}) {
 		return 0
 	}
-	bound := samples[0].freeCount
+	bound := samples[0].countFree(pool)
 	for index, after := range samples[1:] {
 		before := samples[index]
 		if after.grantCount != before.grantCount || after.ownedCount != before.ownedCount {
@@ -98,8 +103,8 @@ func (f *donorFinder) boundFreeCount(h *host, window Interval) int {
 		// No space moved, so only the host's own requests changed the count. The
 		// bound from the later sample also covers space reserved for an export.
 		bound = min(bound,
-			before.freeCount-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
-			after.freeCount-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))
+			before.countFree(pool)-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
+			after.countFree(pool)-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))
 	}
 	return bound
 }

@@ -20,6 +20,7 @@ type request struct {
 	localapi.Reply
 	container                        string
 	scheduled                        history.Microseconds
+	pool                             string
 	claimed                          netip.Addr
 	isRelease, isQueued, isSynthetic bool
 	// isRepeat marks an allocation for a container that already held an address.
@@ -32,6 +33,7 @@ type sample struct {
 	Interval
 	freeCount, ownedCount, rangeCount int
 	grantCount                        int64
+	pools                             []localapi.PoolStatus
 }
 
 type digestObservation struct {

@@ -42,6 +42,8 @@ func (r *run) applyCommands() {
 			}
 		case name == "reserve" && hasSucceeded:
 			r.reservations = append(r.reservations, reservation{prefix, Interval{command.CompletedAt() + r.skew, never}, slices.Contains(command.Arguments, "--static")})
+		case name == "pool":
+			r.applyPoolCommand(command, prefix)
 		case name == "unreserve":
 			for index, reserved := range r.reservations {
 				if reserved.Prefix == prefix {

@@ -45,6 +45,7 @@ func (r *run) checkRefusals(counts *RefusalCounts, allowsSlowRefusals bool) *Ver
 			}
 			if allocation.Outcome == localapi.OK {
 				r.checkAddress(verdict, h, allocation)
+				r.checkPool(verdict, h, allocation)
 			}
 			isRefused := isRefusal(allocation.Outcome)
 			if (!isRefused && allocation.Outcome != localapi.Timeout) || h.wasDown(allocation.Interval) {
@@ -83,7 +84,7 @@ func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinde
 	case h.starting.overlapsInterval(refused.Interval) || cannotBeReadmitted(donors, h, refused):
 		counts.Unadmitted++
 	default:
-		switch found := donors.findDonor(h, refused.Until); {
+		switch found := donors.findDonor(h, refused.pool, refused.Until); {
 		case found.host == nil:
 			counts.WithoutDonor++
 		case !found.canGrant:

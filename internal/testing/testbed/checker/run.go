@@ -40,6 +40,7 @@ type run struct {
 	reclaims      []history.Record
 	// blocks is sorted by address.
 	blocks       []addedBlock
+	pools        []poolRange
 	reservations []reservation
 	diskProbes   []history.Record
 	// propagations run from each ring record's creation to its arrival at the last host.
@@ -181,7 +182,7 @@ func (r *run) addHostRecord(record history.Record) error {
 	case trace.Allocate, trace.Release:
 		r.opCounts[string(record.Op)]++
 		h.requests = append(h.requests, request{
-			Interval: period, Reply: record.Reply, container: record.Container, scheduled: record.At, claimed: record.Claimed,
+			Interval: period, Reply: record.Reply, container: record.Container, scheduled: record.At, claimed: record.Claimed, pool: record.Pool,
 			isRelease: record.Op == trace.Release, isQueued: record.IsQueued, isSynthetic: record.IsSynthetic,
 		})
 	case trace.SyncFloor, trace.MemoryFloor:
@@ -189,7 +190,7 @@ func (r *run) addHostRecord(record history.Record) error {
 	case history.Sample:
 		h.shard.sampledAt = max(h.shard.sampledAt, record.At)
 		if status := record.Status; status.IsServing() {
-			h.samples = append(h.samples, sample{period, status.FreeCount, status.OwnedCount, status.RangeCount, record.GrantCount})
+			h.samples = append(h.samples, sample{period, status.FreeCount, status.OwnedCount, status.RangeCount, record.GrantCount, status.Pools})
 		}
 	case history.Digest:
 		h.digests = append(h.digests, digestObservation{period, record.Status.RingDigest})

@@ -125,6 +125,8 @@ type Record struct {
 	Duration Microseconds `json:"duration_us,omitempty"`
 	// Reply is the result of a request. For a fault, Message is set if it failed.
 	localapi.Reply
+	// Pool is the one that an allocation requested.
+	Pool string `json:"pool,omitempty"`
 	// Claimed is the specific address that an allocation requested.
 	Claimed      netip.Addr `json:"claimed,omitzero"`
 	IsConfigured bool       `json:"configured,omitempty"`

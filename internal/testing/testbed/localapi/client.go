@@ -32,7 +32,14 @@ type Status struct {
 	BytesSent       int64            `json:"bytes_sent,omitempty"`
 	BytesSentBySite map[string]int64 `json:"bytes_sent_by_site,omitempty"`
 	Counters        map[string]int64 `json:"counters,omitempty"`
+	Pools           []PoolStatus     `json:"pools,omitempty"`
 	Conflicts       []Conflict       `json:"conflicts,omitempty"`
+}
+
+// PoolStatus is a host's part of one pool.
+type PoolStatus struct {
+	Name      string `json:"name"`
+	FreeCount int    `json:"free_count"`
 }
 
 // Conflict is an alarm that a daemon raises when two hosts claim one address.
@@ -82,6 +89,13 @@ func (c Client) ClaimAddress(id string, address netip.Addr) Reply {
 	connection := c.newConnection()
 	defer connection.Close()
 	return connection.Allocate(id, address)
+}
+
+// AllocateFromPool requests any address of pool for id.
+func (c Client) AllocateFromPool(id, pool string) Reply {
+	connection := c.newConnection()
+	defer connection.Close()
+	return connection.sendRequest(AppendPoolAllocation(nil, id, pool, netip.Addr{}), decodeAllocation)
 }
 
 // Release frees the address of id.

@@ -61,6 +61,15 @@ func AppendAllocation(buffer []byte, id string, address netip.Addr) []byte {
 	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, body)
 }
 
+// AppendPoolAllocation is AppendAllocation for an address of pool.
+func AppendPoolAllocation(buffer []byte, id, pool string, address netip.Addr) []byte {
+	body := fmt.Sprintf(`{"pool":%q}`, pool)
+	if address.IsValid() {
+		body = fmt.Sprintf(`{"pool":%q,"address":%q}`, pool, address.String())
+	}
+	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, body)
+}
+
 // AppendImport encodes a request for an address that the container of id already has.
 func AppendImport(buffer []byte, id string, address netip.Addr) []byte {
 	return appendRequest(buffer, fasthttp.MethodPut, allocationsPath, id, fmt.Sprintf(`{"address":%q,"configured":true}`, address.String()))

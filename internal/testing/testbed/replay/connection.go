@@ -62,6 +62,8 @@ func (c *connection) sendRequest(request history.Record) bool {
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)
 	case request.IsConfigured:
 		c.buffer = localapi.AppendImport(c.buffer[:0], request.Container, request.Claimed)
+	case request.Pool != "":
+		c.buffer = localapi.AppendPoolAllocation(c.buffer[:0], request.Container, request.Pool, request.Claimed)
 	default:
 		c.buffer = localapi.AppendAllocation(c.buffer[:0], request.Container, request.Claimed)
 	}

@@ -105,7 +105,7 @@ func (d *Driver) readEvents(emit func(scheduledEvent)) error {
 }
 
 func (e scheduledEvent) toRequest() history.Record {
-	return history.Record{Op: e.Op, Host: e.Host, Container: e.Container, Claimed: e.Address, IsConfigured: e.IsConfigured, At: e.scheduled}
+	return history.Record{Op: e.Op, Host: e.Host, Container: e.Container, Pool: e.Pool, Claimed: e.Address, IsConfigured: e.IsConfigured, At: e.scheduled}
 }
 
 // dispatchEvents hands each event to its host's event loop ahead of time, and

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/testing/testbed/history"
@@ -91,8 +92,9 @@ func (h *hostDriver) recordServing(ctx context.Context) bool {
 func (h *hostDriver) recordSample() {
 	h.recordObservation(history.Sample, func() (*history.Detail, error) {
 		status, err := h.daemon.Load().GetStatus()
+		pools := slices.DeleteFunc(status.Pools, func(pool localapi.PoolStatus) bool { return pool.FreeCount == 0 })
 		return &history.Detail{
-			Status:     localapi.Status{State: status.State, RangeCount: status.RangeCount, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount},
+			Status:     localapi.Status{State: status.State, RangeCount: status.RangeCount, OwnedCount: status.OwnedCount, FreeCount: status.FreeCount, Pools: pools},
 			GrantCount: status.CountGrantsSent(),
 		}, err
 	})

@@ -42,6 +42,7 @@ func FormatText(result *checker.Report) string {
 	b.addLatency(result.Latency)
 	b.addRefusals(result.Refusals)
 	b.addSupply(result.Supply)
+	b.addPools(result.Pools)
 	for _, burst := range result.Bursts {
 		b.addBurst(burst)
 	}
@@ -87,6 +88,18 @@ func (b *textBuilder) addRefusals(counts checker.RefusalCounts) {
 			counts.Needless, counts.WithoutDonor, counts.WithoutQuorum, counts.Unadmitted, counts.Claims, counts.StorageFailed)
 		b.addRow("  on hosts without a fault", "%d", counts.WithoutFault)
 		b.addDistribution("  time to refuse, ms", counts.Milliseconds)
+	}
+}
+
+func (b *textBuilder) addPools(pools *checker.PoolReport) {
+	if pools == nil {
+		return
+	}
+	b.addLine("\nPools")
+	for index, starts := range []checker.StartStatistics{pools.First, pools.Later} {
+		b.addRow([]string{"first starts of a host", "later starts"}[index], "%d, %.4f%% waited, %.4f%% starved, %d refused",
+			starts.StartCount, 100*starts.WaitedShare, 100*starts.StarvedShare, starts.FailedCount)
+		b.addDistribution("  latency, ms", starts.Milliseconds)
 	}
 }
 

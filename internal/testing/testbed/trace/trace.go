@@ -110,6 +110,8 @@ type Event struct {
 	Host string       `json:"host,omitempty"`
 	// The Container of a join, if any, starts as soon as the host serves.
 	Container string `json:"container,omitempty"`
+	// Pool is the one that an allocate event requests.
+	Pool string `json:"pool,omitempty"`
 	// Address makes an allocate event claim that specific address.
 	Address netip.Addr `json:"address,omitzero"`
 	// IsConfigured claims Address as an import does, so that it may leave the host after its release.

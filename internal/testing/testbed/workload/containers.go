@@ -33,6 +33,8 @@ type population struct {
 	steady, fragments []container
 	targetCount       int
 	startCount        int
+	// poolBySerial has the containers that request a pool.
+	poolBySerial map[int]string
 	// releasesAnyAge replaces the heavy-tailed lifetimes with exponential ones.
 	releasesAnyAge bool
 }
@@ -43,7 +45,11 @@ func (g *Generator) emitRequest(op trace.Op, subject container, address netip.Ad
 		return
 	}
 	isConfigured := address.IsValid() && g.parameters.ShouldReleaseFragments
-	g.emitEvent(trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address, IsConfigured: isConfigured})
+	event := trace.Event{Op: op, Host: subject.host.Name, Container: "c" + strconv.Itoa(subject.serial), Address: address, IsConfigured: isConfigured}
+	if op == trace.Allocate {
+		event.Pool = g.poolBySerial[subject.serial]
+	}
+	g.emitEvent(event)
 }
 
 func (g *Generator) startContainer(target *host, address netip.Addr) container {

@@ -1,0 +1,110 @@
+package planning_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator"
+)
+
+const (
+	poolName   = "red"
+	poolCIDR   = "10.32.0.16/29"
+	poolOffset = 18
+)
+
+// moveOffset makes host the owner of the free address at poolOffset.
+func moveOffset(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) {
+	require.NoError(t, host.Import(poolOffset).Wait().Err)
+	host.ReleaseAll()
+	cluster.RunFor(2 * time.Second)
+}
+
+func TestPoolStaysPendingWhileAnOwnerIsCutOff(t *testing.T) {
+	cluster, a, b := startSites(t, 0)
+	owner := b[2]
+	moveOffset(t, cluster, owner)
+	cluster.Isolate(owner)
+	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err, "is pending")
+	require.ErrorIs(t, a[1].AllocateFrom(poolName).Wait().Err, allocator.ErrPoolPending)
+	require.ErrorIs(t, owner.AllocateFrom(poolName).Wait().Err, allocator.ErrPoolRefused)
+	require.NoError(t, owner.Claim(poolOffset).Wait().Err)
+	for range 32 {
+		if call := a[1].AllocateNext().Wait(); call.Err == nil {
+			require.False(t, block.NewSpan(16, 24).Contains(call.Result), "offset %d is pending", call.Result)
+		}
+	}
+
+	cluster.Heal()
+	requireIdle(cluster)
+	added := a[0].AddPool(poolName, poolCIDR, "").Wait()
+	require.NoError(t, added.Err)
+	require.Len(t, added.Result.Holders, 1)
+	require.Equal(t, owner.ListContainers()[0], added.Result.Holders[0].AllocationID)
+	require.Equal(t, 7, a[1].AllocateManyFrom(poolName, 8))
+	require.Len(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Result.Holders, 1, "the pool's own containers are not named")
+}
+
+func TestPoolStaysDrainingWhileAnOwnerIsCutOffOrHasAnAllocation(t *testing.T) {
+	cluster, a, b := startSites(t, 0)
+	owner := b[2]
+	require.NoError(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+	require.NoError(t, owner.ClaimFrom(poolName, poolOffset).Wait().Err)
+	owner.ReleaseAll()
+	cluster.RunFor(2 * time.Second)
+	cluster.Isolate(owner)
+	require.ErrorContains(t, a[0].RemovePool(poolName).Wait().Err, "have not confirmed it")
+	require.ErrorIs(t, a[1].AllocateFrom(poolName).Wait().Err, allocator.ErrPoolRefused)
+	require.NoError(t, owner.AllocateFrom(poolName).Wait().Err)
+
+	cluster.Heal()
+	requireIdle(cluster)
+	require.ErrorContains(t, a[0].RemovePool(poolName).Wait().Err, owner.ListContainers()[0])
+	require.Equal(t, firstUsableCount-8, a[1].AllocateMany(firstUsableCount))
+	owner.ReleaseAll()
+	cluster.RunFor(time.Second)
+	require.NoError(t, a[0].RemovePool(poolName).Wait().Err)
+	require.True(t, b[0].RemovePool(poolName).Wait().Result.WasAbsent)
+	cluster.RunFor(2 * time.Second)
+	require.Equal(t, 8, a[1].AllocateMany(9))
+}
+
+func TestRepeatedRequestMustNameThePoolOfItsAllocation(t *testing.T) {
+	cluster, a, _ := startSites(t, 0)
+	host := a[1]
+	require.NoError(t, host.Claim(poolOffset).Wait().Err)
+	earlierID := host.ListContainers()[0]
+	require.NoError(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+	require.NoError(t, host.AllocateIDFrom("pooled", poolName).Wait().Err)
+	require.NoError(t, host.Allocate("plain").Wait().Err)
+	for _, takesSnapshot := range []bool{false, true} {
+		if takesSnapshot {
+			host.Disk.RequestSnapshot()
+			cluster.RunFor(time.Second)
+		}
+		host.Crash()
+		host.Start()
+		cluster.RunFor(2 * time.Second)
+		require.ErrorIs(t, host.Allocate("pooled").Wait().Err, allocator.ErrIDInUse)
+		require.ErrorIs(t, host.AllocateIDFrom("plain", poolName).Wait().Err, allocator.ErrIDInUse)
+		require.NoError(t, host.AllocateIDFrom("pooled", poolName).Wait().Err)
+		require.EqualValues(t, poolOffset, host.Allocate(earlierID).Wait().Result)
+	}
+	require.ErrorIs(t, host.Claim(poolOffset+2).Wait().Err, allocator.ErrPoolRefused)
+	require.ErrorIs(t, host.ClaimFrom(poolName, 9).Wait().Err, allocator.ErrPoolRefused)
+	usage := a[0].ListPools().Wait().Result.Pools[0].Sites[0]
+	require.Equal(t, []int{2, 1, 1}, []int{usage.AllocatedCount, usage.ForeignCount, usage.HostCount})
+}
+
+func TestPoolNeedsVersion5AndAKnownSite(t *testing.T) {
+	_, a, _ := startSites(t, replica.Version4)
+	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err, "pools need cluster version 5")
+	require.NoError(t, a[0].RaiseVersion().Wait().Err)
+	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "z").Wait().Err, `no site "z"`)
+	require.NoError(t, a[0].AddPool(poolName, poolCIDR, "b").Wait().Err)
+}
