@@ -64,6 +64,8 @@ type PollResult struct {
 	HookAnswers map[HookAnswer]bool
 	// MaxVoterCount, if not zero, replaces the constant of that name.
 	MaxVoterCount int
+	// Lenders lists, best first, the hosts of other sites that the coordinator prefers as borrowed voters.
+	Lenders []hostid.ID
 	// Admissions and Exports are the reported quorum writes.
 	Admissions []Admission
 	Exports    ring.Records

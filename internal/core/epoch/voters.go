@@ -147,7 +147,9 @@ func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 	voters = voters.rotateToLowest(spare)
 	retained := slices.DeleteFunc(slices.Clone(borrowable), func(id hostid.ID) bool { return !slices.Contains(e.Voters, id) })
 	voters = voters.PadToMinimum(e.selectSiteHosts(retained, poll.Epochs)).PadToMinimum(e.selectSiteHosts(borrowable, poll.Epochs))
-	voters = voters.PadToMinimum(retained).PadToMinimum(borrowable)
+	lenders := slices.DeleteFunc(slices.Clone(poll.Lenders), func(id hostid.ID) bool { return !slices.Contains(borrowable, id) })
+	retainedLenders := slices.DeleteFunc(slices.Clone(lenders), func(id hostid.ID) bool { return !slices.Contains(retained, id) })
+	voters = voters.PadToMinimum(retainedLenders).PadToMinimum(lenders).PadToMinimum(retained).PadToMinimum(borrowable)
 	switch {
 	case len(voters) == MinVoterCount-1:
 		// A silent third voter leaves the majority at two, and may return.

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 )
@@ -60,7 +61,11 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	}
 	state.Genesis.IsUnrouted = options.Tolerated == 0
 	for _, site := range slices.Sorted(maps.Keys(domains)) {
-		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], ids))
+		state.Epochs = append(state.Epochs, epoch.NewFirst(domains[site], site, founders[site], nil))
+	}
+	layout := hubs.ComputeLayout(state.Epochs)
+	for _, first := range state.Epochs {
+		first.Voters = first.Voters.PadToMinimum(layout.ListLenders(first.Site, state.Epochs)).PadToMinimum(ids)
 	}
 	largest := slices.MaxFunc(state.Epochs, func(left, right *epoch.Epoch) int { return len(left.Members) - len(right.Members) })
 	state.Genesis.PlanDomain = largest.Domain

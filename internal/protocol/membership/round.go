@@ -24,8 +24,6 @@ const (
 	joinerTimeout = 100 * time.Millisecond
 	// maxWaveCount limits the waves of one round.
 	maxWaveCount = 3
-	// maxInvitedDomainCount limits the domains from which one poll invites hosts to become voters.
-	maxInvitedDomainCount = 4
 )
 
 // round is one attempt of this host to decide the successor of polled.
@@ -200,45 +198,6 @@ func addToPollResult(result *epoch.PollResult, host introduction, writes []store
 }
 
 func (r *round) hasQuorum() bool { return r.proposer.IsPrepared() && r.polled.IsPollQuorum(r.answered) }
-
-// inviteVoters awaits hosts of other domains if they could replace a voter from another site, or if too few responders could be
-// voters, and reports whether it found any. It runs once, and only with a quorum: an invited
-// host cannot leave until the round is decided.
-func (r *round) inviteVoters() bool {
-	if r.hasInvited || !r.hasQuorum() {
-		return false
-	}
-	r.hasInvited = true
-	stayingCount, awaitedCount := 0, len(r.awaited)
-	for _, responder := range r.result.Responders {
-		if !responder.IsLeaving {
-			stayingCount++
-		}
-	}
-	for _, id := range r.coordinator.listLocalReplacements() {
-		r.awaitNode(id.Node)
-	}
-	if stayingCount >= epoch.MinVoterCount {
-		return len(r.awaited) > awaitedCount
-	}
-	for _, id := range r.coordinator.listActiveNeighbors() {
-		if id.Domain != r.coordinator.id {
-			r.awaitNode(id.Node)
-		}
-	}
-	epochs, random, domainCount := r.coordinator.replica.Epochs(), r.coordinator.environment.Random, 0
-	for _, epochIndex := range random.Perm(len(epochs)) {
-		active := listMembersInState(epochs[epochIndex], epoch.Active)
-		if epochs[epochIndex] == r.polled || len(active) == 0 || domainCount == maxInvitedDomainCount {
-			continue
-		}
-		domainCount++
-		for _, index := range random.Perm(len(active))[:min(len(active), epoch.MinVoterCount)] {
-			r.awaitNode(active[index].ID.Node)
-		}
-	}
-	return len(r.awaited) > 0
-}
 
 // repeatPoll polls a few silent hosts again. If more are silent, a relay of their answers may have
 // stopped, so any of the few that runs starts another wave.

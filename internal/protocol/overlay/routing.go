@@ -121,7 +121,22 @@ func (r *router) sendThroughRelay(relay, to hostid.Node, kind messaging.Kind, bo
 
 func (r *router) buildUnicast(to hostid.Node, kind messaging.Kind, body any) *message {
 	r.sequence++
-	return &message{Origin: r.self.Node, Sequence: r.sequence, Kind: kind, Targets: []hostid.Node{to}, Payload: codec.Encode(body)}
+	return &message{
+		Origin: r.self.Node, Sequence: r.sequence, Kind: kind, Targets: []hostid.Node{to},
+		Payload: codec.Encode(body), Epochs: r.listRequiredEpochs(kind),
+	}
+}
+
+// listRequiredEpochs returns message.Epochs for a message of this host.
+func (r *router) listRequiredEpochs(kind messaging.Kind) epochNumbers {
+	if !kind.NeedsOnlyEpochs() {
+		return nil
+	}
+	numbers := epochNumbers{}
+	for _, newest := range messaging.SelectEpochs(kind, r.self, r.state.AllEpochs()) {
+		numbers[newest.Domain] = newest.Number
+	}
+	return numbers
 }
 
 // sendUnsynced gives the message a link of its own, because frames on an open link
@@ -137,9 +152,7 @@ func (r *router) sendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 func (r *router) originateMessage(m *message, body any) {
 	r.sequence++
 	m.Origin, m.Sequence, m.Payload = r.self.Node, r.sequence, codec.Encode(body)
-	if m.Kind.NeedsOnlyEpochs() {
-		m.Epochs = r.listEpochNumbers()
-	}
+	m.Epochs = r.listRequiredEpochs(m.Kind)
 	if err := m.checkFields(); err != nil {
 		r.countEvent("overlay.messages_invalid")
 		r.environment.Logger.Error("message not sent", "kind", m.Kind, "reason", err)

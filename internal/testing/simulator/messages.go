@@ -91,7 +91,7 @@ func (i *interceptor) recordMessage(destination any, kind messaging.Kind, body a
 	_, isUnicast := destination.(hostid.Node)
 	sent := sentMessage{from: i.host, bodyType: reflect.Indirect(reflect.ValueOf(body)).Type(), isFlood: !isUnicast}
 	if local := i.host.Node.Replica; kind.NeedsOnlyEpochs() {
-		sent.state = &replicaState{hasGenesis: true, flags: local.Version().Flags(), epochs: local.Epochs()}
+		sent.state = &replicaState{hasGenesis: true, flags: local.Version().Flags(), epochs: messaging.SelectEpochs(kind, i.host.Node.Peer(), local.AllEpochs())}
 	} else if kind.IsCausal() {
 		sent.state = i.host.captureState()
 	}
