@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -121,6 +122,8 @@ func BenchmarkGrantedAddress(b *testing.B) {
 		hosts := startRacks(b, ipv4Racks, "--install-routes", "auto", "--masquerade")
 		requireContainerTraffic(b, hosts)
 		sender, donor, recipient := hosts[0], hosts[1], hosts[2]
+		// Under load, the sender learns of a grant seconds later. Without its daemon it never does.
+		sender.stopWithSignal(os.Kill)
 		client, static := listenUDP(b, sender.container, sender.address), netip.MustParseAddr(donor.findOwnedAddress())
 		var delays []float64
 		for index := range addCount {

@@ -127,5 +127,12 @@ func (l *logFile) needsPadding(limits thresholds) bool {
 
 // needsCompaction reports whether the log has outgrown the snapshot before it.
 func (l *logFile) needsCompaction(limits thresholds) bool {
-	return l.end-l.snapshotEnd > max(limits.compactionSize, l.snapshotEnd)
+	return l.end-l.snapshotEnd > l.computeCompactionSize(limits)
+}
+
+// computeCompactionSize adds up to 100% to the threshold, by the file's random salt. All hosts log the
+// same waves, so equal thresholds would make them all save a snapshot at once.
+func (l *logFile) computeCompactionSize(limits thresholds) int {
+	size := max(limits.compactionSize, l.snapshotEnd)
+	return size + size/256*int(l.header.Salt%256)
 }

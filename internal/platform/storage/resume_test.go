@@ -74,8 +74,9 @@ func TestStartOnAnUnwritableDiskReturnsAFailedStore(t *testing.T) {
 
 func TestRestartsAfterInterruptedWritesDoNotPostponeCompaction(t *testing.T) {
 	host := startHost(t)
-	for index := range 3 {
-		require.False(t, host.store.NeedsSnapshot())
+	// Each restart may draw another threshold, from one to two times compactionSize.
+	for index := range 5 {
+		require.True(t, index > 2 || !host.store.NeedsSnapshot())
 		host.expected = append(host.expected, fmt.Sprintf("%0*d", urgentThresholds.compactionSize*2/5, index))
 		require.NoError(t, host.store.Sync(host.store.Append(testKind, []byte(host.expected[len(host.expected)-1]))))
 		killStore(host.store)

@@ -146,7 +146,7 @@ func TestUnsyncedEntriesAreFlushedAndCompacted(t *testing.T) {
 		store := startMemoryWorkload(t).store
 		require.False(t, store.NeedsSnapshot())
 		payload := make([]byte, 1024)
-		for range (urgentThresholds.compactionSize + urgentThresholds.flushSize) / len(payload) {
+		for range (store.writer.log.computeCompactionSize(urgentThresholds) + urgentThresholds.flushSize) / len(payload) {
 			store.Append(testKind, payload)
 			synctest.Wait()
 			require.Less(t, len(store.pending), urgentThresholds.flushSize)

@@ -119,3 +119,64 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	assert.Less(t, int(burst.Frames)/hostCount/int(loadDuration.Seconds()), 7, "the frames per host and second must not follow the grant rate")
 	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)
 }
+
+func TestTakeoverReachesOtherSitesAtOnceUnderLoad(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 30, 20, 10)
+	for _, author := range []*host{f.hosts[0], f.hosts[35], f.hosts[55]} {
+		f.runGrants(500, 3*time.Second)
+		next := buildEpoch(author.state.Epoch(author.getID().Domain), author)
+		next.Records = f.generateRecords(author, 1)
+		f.storeEpoch(author, next)
+		f.runUntil(300*time.Millisecond, "every host has the takeover", func() bool {
+			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return !current.hasEpoch(next.Domain, next.Number) })
+		})
+	}
+}
+
+func TestLoadedFleetSendsAboutTwoFramesPerHostAndSecond(t *testing.T) {
+	t.Parallel()
+	const seconds = 10
+	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
+	f.runGrants(50, 20*time.Second)
+	clear(f.counters)
+	traffic := f.measureTraffic(func() { f.runGrants(50, seconds*time.Second) })
+	assert.Less(t, float64(traffic.Frames)/float64(len(f.hosts)*seconds), 2.7)
+	assert.InDelta(t, seconds, f.counters["overlay.waves_started"], 1)
+	assert.Zero(t, f.countPulls())
+}
+
+// A thin link carries 64 kB a second.
+func TestBurstCrossesASiteLinkOnceAndBelowItsCapacity(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 40, 8)
+	f.runGrants(50, 10*time.Second)
+	for _, author := range f.hosts[:40] {
+		f.writeRecords(author, 500)
+	}
+	for range 10 {
+		before := f.network.Path("a", "b").Sent.Bytes
+		f.runFor(time.Second)
+		assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes-before), 48_000)
+	}
+	assert.True(t, f.isConverged())
+	assert.Zero(t, f.countPulls())
+}
+
+func TestCausalMessageIncludesTheBacklogOfPartialWaves(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 12)
+	f.runGrants(50, 10*time.Second)
+	for index, sender := range f.hosts {
+		f.writeRecords(f.hosts[(index+5)%len(f.hosts)], 3000)
+		f.runFor(400 * time.Millisecond)
+		expected := slices.Collect(sender.state.Ring().Ranges(sender.state.Ring().Span()))
+		receiver := f.findNonNeighbor(sender)
+		f.handleMessage = func(*host, delivery) { assert.Empty(t, receiver.state.Ring().Clone().Merge(expected...).Changed) }
+		deliveryCount := len(receiver.deliveries)
+		sender.Send(receiver.peer.Node, causalKind, 0)
+		f.runUntil(time.Second, "the delivery", func() bool { return len(receiver.deliveries) > deliveryCount })
+	}
+	f.runUntil(20*time.Second, "convergence", f.isConverged)
+	assert.Zero(t, f.counters["overlay.ring_comparisons"])
+}

@@ -23,7 +23,7 @@ const (
 )
 
 const (
-	// urgentInterval applies, whatever the load, to a site's own epochs and to the changes that only a summary can describe.
+	// urgentInterval applies, whatever the load, to urgent epochs and to the changes that only a summary can describe.
 	urgentInterval = 20 * time.Millisecond
 	// Outside the tree a push can reach a host over several links, but a pull over
 	// one. Changes above these sizes are therefore announced by a summary.
@@ -107,7 +107,7 @@ func (p *pusher) queueChange(change replica.Change) {
 			l.unsentDeltas = append(l.unsentDeltas, *delta)
 		}
 		switch {
-		case !l.hasSummary, delta != nil && change.Epoch.Site == p.self.Site && l.peer.Site == p.self.Site:
+		case !l.hasSummary, delta != nil && p.isUrgentEpoch(change, l):
 			p.scheduleFlush(l, l.flushedAt+urgentInterval)
 		case l.isChild && delta != nil && isFromParent:
 			p.scheduleFlush(l, 0)
@@ -118,6 +118,12 @@ func (p *pusher) queueChange(change replica.Change) {
 	if len(change.Changed) > 0 {
 		p.waves.scheduleWave()
 	}
+}
+
+// isUrgentEpoch reports whether the peer of l needs an epoch at once: it is a member of that site, or the
+// epoch has takeovers, whose previous owner forwards no packets.
+func (p *pusher) isUrgentEpoch(change replica.Change, l *link) bool {
+	return (change.Epoch.Site == p.self.Site && l.peer.Site == p.self.Site) || (len(change.Epoch.Records) > 0 && !l.isLazy)
 }
 
 // reportEnd makes the next push to the parent name the end of the History, even if no record is left to send.
