@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill"
 )
 
@@ -19,7 +20,7 @@ func (i *instance) searchForSpace(api.Empty) (spaceSearchResult, error) {
 		i.node.Enqueue(refill.Request{
 			Deadline: deadline,
 			Guard: func(refill.Assignment) (_ allocator.Allocation, err error) {
-				if i.node.Allocator.Counts().Free == 0 {
+				if i.node.Allocator.ViewPool(block.DefaultPool).Counts().Free == 0 {
 					err = allocator.ErrNoSpace
 				}
 				return allocator.Allocation{}, err
