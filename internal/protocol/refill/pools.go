@@ -22,6 +22,8 @@ const (
 	minPoolMatchmakerCount = linkCount + 1
 	// addressesPerPoolMatchmaker limits the hosts that can link to one matchmaker for a pool.
 	addressesPerPoolMatchmaker = 512
+	// poolDelayFactor delays the small changes of a pool's counts further, because a host may use many pools.
+	poolDelayFactor = 4
 	// useTimeout is how long after its last request a host without an allocation keeps a reserve of a pool.
 	useTimeout = time.Hour
 )
@@ -218,15 +220,23 @@ func (e *election) countReports(domain hostid.Domain) int {
 // countActiveAddresses returns the number of the pool's addresses that active hosts own. Not every host reports
 // a named pool, so its CoveredCount counts addresses instead of hosts.
 func (e *election) countActiveAddresses() (count int) {
-	state := e.host.State
+	for _, ownedCount := range e.countAddressesByOwner() {
+		count += ownedCount
+	}
+	return count
+}
+
+// countAddressesByOwner returns how many of the pool's addresses the ring gives to each active host.
+func (e *election) countAddressesByOwner() map[hostid.Node]int {
+	state, counts := e.host.State, map[hostid.Node]int{}
 	for span := range state.Plan().CollectPoolOffsets(e.host.Pool).Spans() {
 		for record := range state.Ring().Ranges(span) {
 			if newest := state.Epoch(record.Owner.Domain); newest != nil && newest.HasState(record.Owner, epoch.Active) {
-				count += record.Intersect(span).Count()
+				counts[record.Owner.Node] += record.Intersect(span).Count()
 			}
 		}
 	}
-	return count
+	return counts
 }
 
 // usesPool reports whether the host keeps a reserve. Every host does so for the default pool.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -45,6 +46,9 @@ type publisher struct {
 }
 
 func newPublisher(host *transfer.Host, timing publishTiming, build func() []inventory, send func([]inventory) int) *publisher {
+	if host.Pool != block.DefaultPool {
+		timing.quietTime, timing.maxDelay = poolDelayFactor*timing.quietTime, poolDelayFactor*timing.maxDelay
+	}
 	p := &publisher{host: host, timing: timing, build: build, send: send, allowedAt: env.DistantPast, dueAt: env.DistantFuture}
 	p.task = env.NewTask(host, p.publishInventories)
 	return p

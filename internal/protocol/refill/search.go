@@ -156,6 +156,11 @@ func (s *search) listCandidates() []hostid.Node {
 	if s.topology.isInSmallSite() {
 		nodes = append(nodes, s.host.ListActiveNodes(s.topology.domain)...)
 	}
+	if s.topology.base != nil {
+		// Most hosts own no address of a named pool.
+		counts := s.topology.countAddressesByOwner()
+		nodes = slices.DeleteFunc(nodes, func(node hostid.Node) bool { return counts[node] == 0 })
+	}
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool {
 		known := s.sources.hosts.findSource(node)

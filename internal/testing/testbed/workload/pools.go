@@ -30,11 +30,11 @@ type poolLoad struct {
 	running     []container
 }
 
-// schedulePoolsScript adds 32 unequal pools in the upper half of the block, and fills each to poolFill. Their containers
+// schedulePoolsScript adds 32 unequal pools in the upper half of the block, and fills each to poolFill within fillDuration. Their containers
 // and those of the default pool are then replaced at the fleet's rate. A third of the hosts uses no pool.
-func (g *Generator) schedulePoolsScript() {
-	const fillFrom, fillDuration = 60 * time.Second, 20 * time.Second
-	g.setMeasuredPhase(90*time.Second, 90*time.Second+g.parameters.Duration)
+func (g *Generator) schedulePoolsScript(fillDuration time.Duration) {
+	const fillFrom, restTime = 45 * time.Second, 10 * time.Second
+	g.setMeasuredPhase(fillFrom+fillDuration+restTime, fillFrom+fillDuration+restTime+g.parameters.Duration)
 	g.poolBySerial = map[int]string{}
 	cidr, candidates := g.header.CIDR, g.drawHosts(g.hosts, (2*len(g.hosts)+2)/3)
 	blockSize := 1 << (32 - cidr.Bits())

@@ -113,9 +113,14 @@ func ListPresets() []Preset {
 	addPreset("waves", "eight bursts on different hosts, of which a few containers stay, at up to 40% full", withScript((*Generator).scheduleWavesScript, 0.25))
 	addPreset("waves-75", "waves at up to 75% full", withScript((*Generator).scheduleWavesScript, 0.61))
 	addPreset("leak", "a few hosts leak 39% of the block and release most of it, before two waves", withScript((*Generator).scheduleLeakScript, 0.4))
-	withPools := func(p *Parameters) { p.script, p.AddressesPerHost = (*Generator).schedulePoolsScript, 146 }
-	addPreset("pools", "32 unequal pools, each 80% full with at least 4 free addresses per host that uses it", withPools)
-	addPreset("pools-split", "pools through a split between the sites", withPools, withSplit)
+	withPools := func(fillDuration time.Duration) func(*Parameters) {
+		return func(p *Parameters) {
+			p.script, p.AddressesPerHost = func(g *Generator) { g.schedulePoolsScript(fillDuration) }, 146
+		}
+	}
+	addPreset("pools", "32 unequal pools, each 80% full with at least 4 free addresses per host that uses it", withPools(100*time.Second))
+	addPreset("pools-split", "pools through a split between the sites", withPools(100*time.Second), withSplit)
+	addPreset("pools-burst", "pools, with all of them filled from empty in 20 s", withPools(20*time.Second))
 	addPreset("churn", "an hour's departures and joins in 2 minutes, through two splits", func(p *Parameters) {
 		p.Duration, p.DeparturesPerHour = 2*time.Minute, 1500
 		p.Splits, p.SplitDuration = []string{SplitSites, SplitIsolate}, 45*time.Second
