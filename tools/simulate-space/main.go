@@ -44,6 +44,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	flags := flag.NewFlagSet("simulate-space", flag.ExitOnError)
 	presetName := flags.String("preset", "week", "week, or a preset of ringlet-testbed without disk faults")
 	hostCount := flags.Int("hosts", 113, "number of hosts; the block and the load scale with it")
+	siteCount := flags.Int("sites", 0, "use only this many of the sites of the preset, so that few hosts make large sites")
 	seed := flags.Uint64("seed", 1, "random seed")
 	fill := flags.Float64("fill", 0, "share of the block in use (default: that of the preset)")
 	duration := flags.Duration("duration", 0, "length of the measured phase (default: that of the preset)")
@@ -59,6 +60,9 @@ func runCommand(arguments []string, output io.Writer) error {
 		return err
 	}
 	selected.parameters.Seed, selected.parameters.HostCount = *seed, *hostCount
+	if weights := selected.parameters.SiteWeights; *siteCount > 0 {
+		selected.parameters.SiteWeights = weights[:min(*siteCount, len(weights))]
+	}
 	if *fill != 0 {
 		selected.parameters.Fill = *fill
 	}

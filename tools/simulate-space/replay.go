@@ -68,15 +68,15 @@ func replayWorkload(selected options, output io.Writer) error {
 
 func replayTrace(selected options, source trace.Source, output io.Writer) error {
 	header := source.Header()
-	if depotCount := len(header.Depots.Sites); depotCount > 0 {
-		return fmt.Errorf("the simulated network has no thin links for the %d depots of the workload; use ringlet-testbed", depotCount)
-	}
 	selected.parameters.Duration = (header.End - header.MeasureFrom).Duration()
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{
 		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true, AllowsLateReplies: true,
 		SiteDelay: time.Millisecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
 	})
+	for _, site := range header.Depots.Sites {
+		r.cluster.Network.AddDepot(site, header.Depots.KilobitsPerSecond)
+	}
 	r.readyAt = make([]time.Duration, r.cluster.Block.Size())
 	for _, founder := range header.Hosts {
 		r.addHost(founder.Name, founder.Site)

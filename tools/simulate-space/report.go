@@ -200,6 +200,9 @@ func (r *replay) printReport(output io.Writer) {
 	seconds := (r.cluster.Now() - r.startedAt).Seconds()
 	hostSeconds := float64(len(r.hosts)) * seconds
 	fmt.Fprintf(output, "per host: %s bytes_per_second=%.0f frames_per_second=%.2f\n", r.measureRing(), float64(traffic.Bytes)/hostSeconds, float64(traffic.Frames)/hostSeconds)
+	fmt.Fprintf(output, "matchmaking: reports_per_host_second=%.2f totals_per_host_second=%.2f records_per_start=%.3f\n",
+		float64(counters["matchmaking.reports_sent"])/hostSeconds, float64(counters["matchmaking.totals_sent"])/hostSeconds,
+		float64(counters["ownership.ranges_adopted"]+counters["ownership.coalesces_written"])/float64(max(r.phaseStarts.total, 1)))
 	fmt.Fprintf(output, "peak: %v starved_percent=%.3f\n", r.peakRing, r.computeWorstStarvedPercent())
 	hostBytes, sitePairBytes := r.measureBusiestTraffic()
 	fmt.Fprintf(output, "busiest: host_bytes_per_second=%.0f site_pair_bytes_per_second=%.0f\n", float64(hostBytes)/seconds, float64(sitePairBytes)/seconds)
