@@ -1,7 +1,8 @@
 // Command simulate-space replays a workload of ringlet-testbed on the simulator,
 // and reports how free space moved: starved starts, grants, ring size and traffic.
 // It runs all of the shipped protocol code in virtual time, where only frames and
-// handshakes take processor time. Each host defragments at the rate that it has among 1,800.
+// handshakes take processor time. Each host defragments at the rate that it has among 1,800,
+// or in the larger fleet of its preset.
 //
 //	go run ./tools/simulate-space -preset week -hosts 113
 //	go run ./tools/simulate-space -preset herd-1s -hosts 450 -fill 0.7
@@ -22,6 +23,8 @@ const weekDeployInterval = 6 * time.Hour
 
 type options struct {
 	parameters workload.Parameters
+	// presetHostCount is the size of the fleet that the run is a model of.
+	presetHostCount int
 	// tracePath, if not empty, replaces the events that parameters define.
 	tracePath string
 	// deployInterval, if positive, adds recurring bursts whose containers end again.
@@ -59,6 +62,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	if err := selected.applyPreset(*presetName, *hostCount); err != nil {
 		return err
 	}
+	selected.presetHostCount = selected.parameters.HostCount
 	selected.parameters.Seed, selected.parameters.HostCount = *seed, *hostCount
 	if weights := selected.parameters.SiteWeights; *siteCount > 0 {
 		selected.parameters.SiteWeights = weights[:min(*siteCount, len(weights))]

@@ -125,7 +125,7 @@ func (r *replay) advanceTo(traceTime time.Duration) {
 
 func (r *replay) addHost(name, site string) {
 	added := &host{Host: r.cluster.AddHost(site), name: name, unavailableAt: r.cluster.Now()}
-	added.Config.ScaledHostCount = workload.FleetHostCount
+	added.Config.ScaledHostCount = max(workload.FleetHostCount, r.presetHostCount)
 	r.hosts, r.byName[name] = append(r.hosts, added), added
 }
 

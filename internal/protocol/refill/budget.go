@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minOrderTimeout exceeds the delays of a busy machine. minHedgeTimeout replaces it in a small
-	// site until a request waits, so that a burst can pass paused donors before it runs out.
+	// minOrderTimeout exceeds the delays of a busy machine. minHedgeTimeout replaces it in a fast
+	// burst until a request waits, so that the host can pass paused donors before it runs out.
 	minOrderTimeout = 100 * time.Millisecond
 	minHedgeTimeout = 15 * time.Millisecond
 	// exportTimeout covers a round trip to another site and a quorum write. It also

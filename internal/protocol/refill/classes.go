@@ -11,7 +11,7 @@ const (
 	maxClass = 6
 	// wholeRouteBonus is the number of classes that a CIDR gains by being a route of its
 	// own already, which can move without adding one.
-	wholeRouteBonus = 4
+	wholeRouteBonus = 5
 	// Below scarceMeanFree free addresses per host, large CIDRs no longer exist, and optional
 	// transfers take those of scarceClass. Below exhaustedMeanFree they take single addresses.
 	scarceMeanFree    = 32

@@ -14,7 +14,7 @@ import (
 func TestWholeRouteCountsAsALargerCIDR(t *testing.T) {
 	free := block.NewSet(block.NewSpan(3, 8), block.NewSpan(64, 128), block.NewSpan(512, 514))
 	owned := block.NewSet(block.NewSpan(0, 256), block.NewSpan(512, 514))
-	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 64}, countByClass(free, slices.Collect(owned.Words())))
+	require.Equal(t, classCounts{71, 70, 70, 66, 66, 66, 66}, countByClass(free, slices.Collect(owned.Words())))
 	require.Equal(t, classCounts{41, 40, 40, 40, 32, 32, 0}, countByClass(free, slices.Collect(owned.Words())).limitTo(41))
 }
 

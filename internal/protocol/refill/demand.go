@@ -33,7 +33,15 @@ const (
 	// maxBacklogRatio limits the estimate of unread requests, as a multiple of the site's mean free count.
 	maxBacklogRatio = 5
 	// minExtraRequiredCount keeps a host with a small low watermark from ordering at each start.
-	minExtraRequiredCount = 8
+	minExtraRequiredCount = 2
+	// The low watermark rises by turnoverShare of the releases of about the last turnoverWindow,
+	// up to maxReserve. So a host whose containers replace each other uses no address twice in that time.
+	turnoverWindow = 10 * time.Second
+	turnoverShare  = 0.6
+	// minFastBurstRate is in starts per second.
+	minFastBurstRate = 100
+	// minRetainedMargin is what a donor keeps above a small low watermark.
+	minRetainedMargin = 4
 	// maxIdleRequestCount limits a request that no measured demand justifies.
 	maxIdleRequestCount = 512
 )
@@ -71,7 +79,9 @@ type shortage struct {
 	// extraRequiredCount is the part of extraCount that may come in CIDRs below minClass.
 	extraRequiredCount, minClass int
 	waiterCount                  int
-	longestWait                  time.Duration
+	// isFastBurst means that the low watermark lasts only a few times minOrderTimeout.
+	isFastBurst bool
+	longestWait time.Duration
 }
 
 // demand sizes the host's reserve and its orders, from its start rate and its site's free space.
@@ -91,6 +101,10 @@ type demand struct {
 	backlogEnd   time.Duration
 	// deferredCount is allocator.Counts.Deferred at the last sample.
 	deferredCount int
+	// heldCount and delayedCount are the allocations, and the free addresses in their reuse delay, at the last sample.
+	heldCount, delayedCount int
+	// recentReleaseCount decays with turnoverWindow.
+	recentReleaseCount float64
 }
 
 // sampleRate samples the start rate, and returns the count of free addresses that are neither pinned nor deferred.
@@ -101,6 +115,9 @@ func (d *demand) sampleRate() int {
 	}
 	d.updateBacklog(now, int(counts.Created-d.createdCount))
 	d.rates.addSample(now-d.observedAt, counts.Created-d.createdCount)
+	releaseCount := max(0, int(counts.Created-d.createdCount)+d.heldCount-counts.Held)
+	d.recentReleaseCount = d.recentReleaseCount*math.Exp(-(now-d.observedAt).Seconds()/turnoverWindow.Seconds()) + float64(releaseCount)
+	d.heldCount, d.delayedCount = counts.Held, counts.Free-counts.Pinned-counts.Deferred-counts.Ready
 	d.createdCount, d.deferredCount, d.observedAt = counts.Created, counts.Deferred, now
 	return counts.Free - counts.Pinned - counts.Deferred
 }
@@ -152,7 +169,8 @@ func (d *demand) computeLowWatermark() int {
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	// A start normally takes a deferred address instead of waiting for a grant, so their replacements must come ahead of demand.
 	replacementReserve := min(float64(d.deferredCount), maxStallWatermark, mean)
-	return int(max(reserve, replacementReserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin)
+	turnoverMargin := min(turnoverShare*d.recentReleaseCount, float64(d.delayedCount), 2*mean, maxReserve)
+	return int(max(reserve, replacementReserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin + turnoverMargin)
 }
 
 // CountRetained returns the free addresses that only urgent demand can take from the
@@ -162,7 +180,9 @@ func (d *demand) CountRetained() int {
 	if d.sender.IsRetiring {
 		return 0
 	}
-	return d.computeLowWatermark()*5/4 + d.rates.predictCount(burstLeadTime)
+	lowWatermark := d.computeLowWatermark()
+	margin := max(lowWatermark/4, min(int(d.estimateMeanFree()/2), minRetainedMargin*min(lowWatermark, 1)))
+	return lowWatermark + margin + d.rates.predictCount(burstLeadTime)
 }
 
 // countWithheld returns the part of freeCount that not even an urgent order can take, so that the
@@ -216,6 +236,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
+		isFastBurst: d.rates.burst >= minFastBurstRate,
 		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(leadTime / 2),
 	}
 }

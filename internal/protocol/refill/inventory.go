@@ -105,22 +105,30 @@ func (i inventory) computeMeanFree() float64 {
 	return float64(i.FreeCount) / float64(max(i.HostCount, 1))
 }
 
-// isCloseTo reports whether no count has changed by over a quarter, or from or to zero.
+// maxSmallChange is the difference of a count that never justifies a report by itself.
+const maxSmallChange = 2
+
+// isCloseTo reports whether no count has changed by over a quarter, and no order could go astray for lack of a source.
 func (i inventory) isCloseTo(other inventory) bool {
+	// A host's other counts follow its free count. In a sum, half an address per host is noise.
+	minTolerance := max(maxSmallChange, i.HostCount/2)
+	if i.HostCount == 1 {
+		minTolerance = max(minTolerance, i.FreeCount/4)
+	}
 	isClose := func(first, second int) bool {
-		return (first == 0) == (second == 0) && max(first, second)-min(first, second) <= max(1, max(first, second)/4)
+		return max(first-second, second-first) <= max(minTolerance, first/4, second/4)
 	}
 	// A preferred class matters only in proportion to all spare addresses.
 	isClassClose := func(first, second int) bool {
-		return max(first, second)-min(first, second) <= max(1, i.Spare[0]/4, other.Spare[0]/4)
+		return max(first-second, second-first) <= max(minTolerance, i.Spare[0]/4, other.Spare[0]/4)
 	}
-	hasSameFallback := isClose(i.ForeignCount, other.ForeignCount) && i.CoveredCount == other.CoveredCount &&
-		(i.LastResortCount == 0) == (other.LastResortCount == 0)
-	if i.AvailableCount == 0 && !hasSameFallback {
+	hasSameFallback := (i.ForeignCount == 0) == (other.ForeignCount == 0) && isClose(i.ForeignCount, other.ForeignCount) &&
+		(i.LastResortCount == 0) == (other.LastResortCount == 0) && i.CoveredCount == other.CoveredCount
+	if (i.AvailableCount == 0) != (other.AvailableCount == 0) || (i.AvailableCount == 0 && !hasSameFallback) {
 		return false
 	}
-	return i.Domain == other.Domain && isClose(i.HostCount, other.HostCount) && isClose(i.FreeCount, other.FreeCount) &&
-		isClose(i.AvailableCount, other.AvailableCount) && isClose(i.Spare[0], other.Spare[0]) &&
+	return i.Domain == other.Domain && 4*min(i.HostCount, other.HostCount) >= 3*max(i.HostCount, other.HostCount) &&
+		isClose(i.FreeCount, other.FreeCount) && isClose(i.AvailableCount, other.AvailableCount) &&
 		slices.EqualFunc(i.Spare[:], other.Spare[:], isClassClose) && slices.EqualFunc(i.Ready[:], other.Ready[:], isClassClose)
 }
 

@@ -90,18 +90,21 @@ func (l *linkSet) setCandidates(nodes []hostid.Node) {
 	l.selectLinks()
 }
 
-// selectLinks follows the candidates until linkCount have not failed, and one is healthy. So a single
-// timeout causes no dial. It keeps the first linkCount in any state, so that the host returns to them,
+// selectLinks takes the first linkCount candidates that have not failed. Only if all of them are silent,
+// it adds as many healthy ones, so a single timeout causes no dial. It keeps the first linkCount in any state, so that the host returns to them,
 // and as many of the last.
 func (l *linkSet) selectLinks() {
 	l.selected = nil
-	reachableCount, hasHealthy := 0, false
+	reachableCount, healthyCount := 0, 0
 	for index, node := range l.candidates {
-		if reachableCount >= linkCount && hasHealthy {
+		if healthyCount >= linkCount || (reachableCount == linkCount && healthyCount > 0) {
 			break
 		}
+		if l.states[node] == linkHealthy {
+			healthyCount++
+		}
 		if l.states[node] != linkFailed {
-			reachableCount, hasHealthy = reachableCount+1, hasHealthy || l.states[node] == linkHealthy
+			reachableCount++
 		} else if index >= linkCount {
 			continue
 		}

@@ -1,12 +1,7 @@
 package refill
 
-const (
-	// readyClassBonus is the number of size classes that a CIDR gains by being past its
-	// reuse delay. It trades routes for early reuse; see journal/size-classes.md.
-	readyClassBonus = 2
-	// minCommonMean is the number of addresses per host from which a tier is common.
-	minCommonMean = 4
-)
+// minCommonMean is the number of addresses per host from which a tier is common.
+const minCommonMean = 4
 
 // tier holds the spare addresses of one size class: all, or those past their reuse delay.
 type tier struct {
@@ -14,16 +9,11 @@ type tier struct {
 	isReady bool
 }
 
-// spareTiers lists the spare addresses in order of preference: large CIDRs first, and
-// those past their reuse delay as if they were readyClassBonus classes larger.
+// spareTiers lists the spare addresses in order of preference: large CIDRs first, and in
+// each class those past their reuse delay. See journal/few-free-addresses.md.
 var spareTiers = func() (tiers []tier) {
-	for rank := maxClass + readyClassBonus; rank >= 0; rank-- {
-		if class := rank - readyClassBonus; class >= 0 {
-			tiers = append(tiers, tier{class: class, isReady: true})
-		}
-		if rank <= maxClass {
-			tiers = append(tiers, tier{class: rank})
-		}
+	for class := maxClass; class >= 0; class-- {
+		tiers = append(tiers, tier{class: class, isReady: true}, tier{class: class})
 	}
 	return tiers
 }()

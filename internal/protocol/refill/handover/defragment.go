@@ -97,7 +97,7 @@ func (d *Defragmenter) runRound(waitDuration time.Duration) {
 		return
 	}
 	d.host.Owner.Coalesce()
-	now, returnRate := d.host.Now(), fleetReturnRate/float64(max(d.host.CountMembers(), d.scaledHostCount))
+	now, returnRate := d.host.Now(), d.computeReturnRate()
 	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, max(waitDuration, maxRoundWait)).Seconds(), maxBatchSize)
 	d.lastRoundAt = now
 	fragments := d.selectFragments()
@@ -110,6 +110,17 @@ func (d *Defragmenter) runRound(waitDuration time.Duration) {
 		return
 	}
 	d.returnFragments(fragments[:min(len(fragments), int(d.credit))])
+}
+
+// computeReturnRate returns the host's share of fleetReturnRate. It follows the host's share of
+// the ring's ranges, so that the few fragmented hosts of a large fleet are not held back.
+func (d *Defragmenter) computeReturnRate() float64 {
+	rangeCount, memberCount := 0, d.host.CountMembers()
+	for range d.host.Allocator.CopySpace().Owned.Spans() {
+		rangeCount++
+	}
+	scale := float64(memberCount) / float64(max(memberCount, d.scaledHostCount))
+	return fleetReturnRate * scale * float64(rangeCount) / float64(d.host.State.Ring().CountRanges())
 }
 
 // returnFragments makes all transfers in one event, so that they share one fsync and
