@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
@@ -42,6 +43,8 @@ type claim struct {
 	relayedNode hostid.Node
 	// redirect is the newest owner that a reply has named.
 	redirect addressOwner
+	// register is the newest of the local ring and the replies.
+	register ring.Register
 	// retainingNode has listed the address in claimReply.Retained.
 	retainingNode hostid.Node
 	// failure is set once the claim cannot succeed.
@@ -51,7 +54,7 @@ type claim struct {
 }
 
 func (c *claim) describeAddress() claimedAddress {
-	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.EnqueuedAt}
+	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.EnqueuedAt, c.register}
 }
 
 func (c *claim) finishClaim(allocation allocator.Allocation, err error) {
@@ -172,7 +175,7 @@ func (c *Claims) processClaims() {
 	for _, pending := range c.queue {
 		owner := pending.redirect.Owner
 		if register := c.host.State.Ring().Lookup(pending.Offset); register.Version.Compare(pending.redirect.Version) >= 0 {
-			owner = register.Owner
+			owner, pending.register = register.Owner, register
 		}
 		timeoutAt := c.timeouts.ComputeTimeout(pending.Waiter)
 		if now >= timeoutAt {
@@ -249,6 +252,10 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	for _, moved := range reply.Moved {
 		redirects[moved.Offset] = moved
 	}
+	registers := make(map[block.Offset]ring.Register, len(reply.Transfers))
+	for _, record := range reply.Transfers {
+		registers[record.First] = record.Register
+	}
 	for _, pending := range c.queue {
 		// The holder may have released the address between an earlier request and this claim.
 		isCurrent := reply.RequestSentAt >= pending.EnqueuedAt
@@ -262,9 +269,9 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 			}
 		} else if moved := redirects[pending.Offset]; moved.Version.Compare(pending.redirect.Version) > 0 {
 			c.host.Counters.Increment("claims.redirected")
-			pending.redirect = moved
+			pending.redirect, pending.register = moved, registers[pending.Offset]
 			if from == pending.askedNode && moved.Version.Compare(c.host.State.Ring().Lookup(pending.Offset).Version) < 0 {
-				// The request has overtaken the record that names the owner, so it is repeated early, once.
+				// The request has overtaken the takeover that names the owner, so it is repeated early, once.
 				pending.askedAt = min(pending.askedAt, c.host.Now()-claimRetryInterval+claimPacingInterval)
 			}
 		}

@@ -24,6 +24,8 @@ type claimRequest struct {
 	Replacing []block.Offset `cbor:"10,keyasint,omitempty"`
 	// EnqueuedAt has the claimedAddress.enqueuedAt of each of Addresses.
 	EnqueuedAt []time.Duration `cbor:"11,keyasint,omitempty"`
+	// Transfers have made their owners those of Addresses. A claim can reach an owner before gossip does.
+	Transfers ring.Records `cbor:"12,keyasint,omitempty"`
 }
 
 // claimedAddress is the sender's form of one element of a claimRequest.
@@ -32,12 +34,23 @@ type claimedAddress struct {
 	mayReplace bool
 	// enqueuedAt identifies the claim. It is 0 for one that continues after a refusal.
 	enqueuedAt time.Duration
+	// register is the newest that the sender knows for the address, or zero.
+	register ring.Register
+}
+
+// appendTransfer appends the record of offset if register is that of a grant or an export.
+func appendTransfer(records ring.Records, offset block.Offset, register ring.Register) ring.Records {
+	if kind := register.Kind(); kind != ring.Grant && kind != ring.Export {
+		return records
+	}
+	return append(records, ring.Record{Span: block.NewSpan(offset, offset+1), Register: register})
 }
 
 func newClaimRequest(self ownership.Recipient, now time.Duration, addresses []claimedAddress) claimRequest {
 	request := claimRequest{Recipient: self, SentAt: now}
 	for _, address := range addresses {
 		request.Addresses, request.EnqueuedAt = append(request.Addresses, address.addressHolder), append(request.EnqueuedAt, address.enqueuedAt)
+		request.Transfers = appendTransfer(request.Transfers, address.Offset, address.register)
 		if address.mayReplace {
 			request.Replacing = append(request.Replacing, address.Offset)
 		}
@@ -60,6 +73,8 @@ type claimReply struct {
 	Retained []block.Offset `cbor:"10,keyasint,omitempty"`
 	// Proof is the only content of a further reply to a claim whose sender holds the address too.
 	Proof *duplicates.Proof `cbor:"11,keyasint,omitempty"`
+	// Transfers holds the records behind Moved.
+	Transfers ring.Records `cbor:"12,keyasint,omitempty"`
 	// HolderNames has the names of those containers of Held that have one.
 	HolderNames map[block.Offset]string `cbor:"20,keyasint,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -39,6 +40,9 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
+	if err := o.adoptTransfers(request.Transfers); err != nil {
+		return err
+	}
 	request = o.repeatRefusals(from, request)
 	var held []block.Offset
 	for _, address := range request.Addresses {
@@ -50,6 +54,20 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 		o.host.ReleaseLeaks(held, func() { o.answerAfterGate(from, request) })
 	} else {
 		o.answerAfterGate(from, request)
+	}
+	return nil
+}
+
+// adoptTransfers handles each of records that names this host, and is new to it, as a grant.
+func (o *owner) adoptTransfers(records ring.Records) error {
+	for _, record := range records {
+		isNew := record.Version.Compare(o.host.State.Ring().Lookup(record.First).Version) > 0
+		if !isNew || record.Owner != o.host.Member.Self() {
+			continue
+		}
+		if err := o.sender.AdoptGrant(transfer.Grant{Records: ring.Records{record}}); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -89,6 +107,7 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			}
 		} else if register.Owner != o.host.Member.Self() {
 			reply.Moved = append(reply.Moved, addressOwner{Offset: address.Offset, Owner: register.Owner, Version: register.Version})
+			reply.Transfers = appendTransfer(reply.Transfers, address.Offset, register)
 		} else if o.host.Allocator.HasHold(hold.Cleanup, address.Offset) {
 			reply.Retained = append(reply.Retained, address.Offset)
 		} else {
