@@ -128,8 +128,10 @@ func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
 	return m.host.Owner.NeedsExport(recipient) && m.sender.CanOrder() && m.sender.CanGiveTo(recipient)
 }
 
+// isCollected is false for a last resort, because a pinned address would lose its pin even if its export never started.
 func (m *matchmaker) isCollected(selected *source, part order) bool {
-	return selected.scope < scopeSite && !selected.isForeign() && selected.node != m.host.Member.Self().Node && m.canCollectFor(part.Recipient)
+	isOtherLocalSource := selected.scope < scopeSite && !selected.isForeign() && selected.node != m.host.Member.Self().Node
+	return isOtherLocalSource && !part.IsLastResort && m.canCollectFor(part.Recipient)
 }
 
 // collectPart orders part for this host, and exports each grant to the recipient. The

@@ -31,6 +31,8 @@ type report struct {
 	Counts   inventoryCounts `cbor:"2,keyasint"`
 	Classes  sizeClasses     `cbor:"3,keyasint,omitzero"`
 	Fallback fallbackCounts  `cbor:"4,keyasint,omitzero"`
+	// NeedsTotals means that the sender has none from the receiver.
+	NeedsTotals bool `cbor:"5,keyasint,omitempty"`
 }
 
 // order asks a matchmaker, or with scopeHost a donor, for free addresses. With a Count of 0
@@ -143,7 +145,7 @@ func (m *market) handleReport(from hostid.Node, received *report) error {
 	}
 	current, err := decodeInventory(received.Counts, received.Classes, received.Fallback)
 	if err == nil {
-		m.exchange.storeReport(received.Scope, from, current)
+		m.exchange.storeReport(received.Scope, from, current, received.NeedsTotals)
 		m.matchmaker.handleChange(current)
 	}
 	return err

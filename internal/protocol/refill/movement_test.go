@@ -1,7 +1,6 @@
 package refill_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/refill/handover"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -82,23 +80,11 @@ func shrinkFragmentedRing(t *testing.T, seed uint64) (rangeCount, cidrCount int)
 
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
 	const seedCount, maxRangeCount, maxCIDRCount = 10, 3 * 8, 5 * 8
-	totalRangeCount, totalCIDRCount := 0, 0
-	var violation error
-	// The first seedCount seeds give the means. Few seeds exceed a limit, so later ones run until one has.
-	for seed := uint64(1); seed <= seedCount || (violation == nil && seed <= 20*seedCount); seed++ {
+	for seed := uint64(1); seed <= seedCount; seed++ {
 		rangeCount, cidrCount := shrinkFragmentedRing(t, seed)
-		if seed <= seedCount {
-			totalRangeCount, totalCIDRCount = totalRangeCount+rangeCount, totalCIDRCount+cidrCount
-		}
-		if rangeCount > maxRangeCount || cidrCount > maxCIDRCount {
-			violation = fmt.Errorf("seed %d: 8 hosts have %d ranges and %d CIDRs, expected at most %d and %d",
-				seed, rangeCount, cidrCount, maxRangeCount, maxCIDRCount)
-		}
+		require.LessOrEqual(t, rangeCount, maxRangeCount)
+		require.LessOrEqual(t, cidrCount, maxCIDRCount)
 	}
-	knownbug.ExpectFailure(t, "K29", violation, "expected at most 24 and 40")
-	// The order of the returns decides which large ranges end between those of other sites, where they stay.
-	require.LessOrEqual(t, totalRangeCount, maxRangeCount*seedCount)
-	require.LessOrEqual(t, totalCIDRCount, maxCIDRCount*seedCount)
 }
 
 func computeMeanFree(hosts []*simulator.Host) (mean float64) {

@@ -48,12 +48,14 @@ func (r *reporter) sendReport(node hostid.Node, current inventory) {
 	if slices.Index(r.recipients, node) != 0 {
 		current.CoveredCount = 0
 	}
-	sendReport(r.host, node, r.scope, current)
+	sendReport(r.host, node, r.scope, current, r.totals[node] == nil)
 }
 
-func sendReport(host *transfer.Host, node hostid.Node, described scope, current inventory) {
+func sendReport(host *transfer.Host, node hostid.Node, described scope, current inventory, needsTotals bool) {
 	host.Counters.Increment("matchmaking.reports_sent")
-	host.Network.Send(node, messaging.KindInventoryReport, report{described, current.encodeCounts(), current.sizeClasses, current.fallbackCounts})
+	host.Network.Send(node, messaging.KindInventoryReport, report{
+		described, current.encodeCounts(), current.sizeClasses, current.fallbackCounts, needsTotals,
+	})
 }
 
 // updateRecipients must follow every change of the links. reconnected, if not 0, may have lost the host's report.

@@ -72,7 +72,7 @@ func (e *totalsExchange) listRecipients(described scope) []hostid.Node {
 func (e *totalsExchange) sendSum(described scope, current inventory, nodes ...hostid.Node) int {
 	for _, node := range nodes {
 		if node != e.topology.self && e.isLinked(node) {
-			sendReport(e.host, node, described, current)
+			sendReport(e.host, node, described, current, false)
 		}
 	}
 	return len(nodes)
@@ -126,7 +126,7 @@ func (e *totalsExchange) updateRecipients(reconnected hostid.Node) {
 }
 
 // storeReport stores or withdraws the inventory of node.
-func (e *totalsExchange) storeReport(described scope, node hostid.Node, current inventory) {
+func (e *totalsExchange) storeReport(described scope, node hostid.Node, current inventory, needsTotals bool) {
 	isOfOtherDomain := !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()
 	table := &e.sources.hosts
 	switch {
@@ -149,7 +149,7 @@ func (e *totalsExchange) storeReport(described scope, node hostid.Node, current 
 	known := table.findSource(node)
 	isFirst := known == nil || !known.isReporting()
 	table.storeInventory(node, current)
-	if isFirst {
+	if isFirst || needsTotals {
 		e.sendFirstSum(described, node)
 	}
 }
