@@ -16,7 +16,7 @@ const (
 	KindChangeCounts   Kind = 0x79
 )
 
-// Package membership. Kind 0x27 is that of an earlier release.
+// Package membership.
 const (
 	KindAnswerBatch          Kind = 0x10
 	KindRingAnswerBatch      Kind = 0x11
@@ -27,6 +27,7 @@ const (
 	KindProposal             Kind = 0x24
 	KindAcceptance           Kind = 0x25
 	KindNotice               Kind = 0x26
+	kindResume               Kind = 0x27 // Only daemons at cluster version 4 send it.
 	KindDomainRequest        Kind = 0x28
 	KindLivenessRequest      Kind = 0x29
 	KindLivenessAnswer       Kind = 0x2a
@@ -115,20 +116,54 @@ const (
 	KindUnsyncedAnswer  Kind = 0x92
 )
 
-// IsLiveness reports whether k says only that a host runs, as kinds 0x90 to 0x9f do. They depend
-// on none of its state, so they wait neither for its log nor for its confirmation.
-func (k Kind) IsLiveness() bool { return k&0xf0 == 0x90 }
+// deliveryClass is what the receiver of a message has before it handles that message.
+type deliveryClass uint8
 
-// IsCausal reports whether messages of this kind need causal delivery, as kinds below 0x40 do.
-func (k Kind) IsCausal() bool { return k < 0x40 }
+const (
+	// afterReplica is the sender's whole replica. It is the class of every kind that deliveryClasses omits.
+	afterReplica deliveryClass = iota
+	// afterEpochs is the epochs that the message names.
+	afterEpochs
+	// afterPreamble is only the cluster version, the address plan and the closures.
+	afterPreamble
+	// stateless is afterPreamble for a message that says only that a host runs.
+	stateless
+)
+
+// deliveryClasses is part of the protocol: every hop, of any supported release, must give a kind the same class.
+var deliveryClasses = indexClasses([][]Kind{
+	afterEpochs: {
+		KindAnswerBatch, KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindAcceptance, KindNotice,
+		kindResume, KindDomainRequest, KindHeartbeat, KindSplitReport, KindMemberAnswer, KindSplitPoll,
+		KindSplitAnswer,
+	},
+	afterPreamble: {
+		0x51, 0x52, 0x53, // Only daemons at cluster version 4 send these.
+		KindWitnessRequest, KindChangeCounts, KindSpaceRequest, KindSpaceReply, KindSearch, KindOffer,
+		KindOfferList, KindHandoverProposal, KindHandoverConsent, KindGrant, KindInventoryReport, KindSpaceTotals,
+		KindOrder, KindOrderResult, KindPoolMessage, KindClaimRequest, KindClaimReply, KindAuditPoll,
+		KindAuditReport, KindHistoryRequest, KindHistoryAnswer, KindHistoryCopy, KindHistoryCopyAnswer,
+		KindEndpoint, KindJoiners, KindPredecessorProbe, KindChallenge, KindChallengeAnswer, KindGatewayRequest,
+		KindGatewayAnswer,
+	},
+	stateless: {KindStorageFailure, KindUnsyncedRequest, KindUnsyncedAnswer},
+})
+
+func indexClasses(kindsByClass [][]Kind) (classes [256]deliveryClass) {
+	for class, kinds := range kindsByClass {
+		for _, kind := range kinds {
+			classes[kind] = deliveryClass(class)
+		}
+	}
+	return classes
+}
+
+// IsLiveness reports whether k says only that a host runs. Such a message depends on none
+// of the host's state, so it waits neither for its log nor for its confirmation.
+func (k Kind) IsLiveness() bool { return deliveryClasses[k] == stateless }
+
+// IsCausal reports whether messages of this kind need causal delivery.
+func (k Kind) IsCausal() bool { return deliveryClasses[k] == afterReplica || k.NeedsOnlyEpochs() }
 
 // NeedsOnlyEpochs reports whether a causal kind needs its sender's epochs but not its ring or flags.
-func (k Kind) NeedsOnlyEpochs() bool {
-	switch k {
-	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAcceptance, KindHeartbeat,
-		KindNotice, KindAnswerBatch, KindDomainRequest, KindSplitPoll, KindSplitAnswer, KindSplitReport:
-		return true
-	default:
-		return false
-	}
-}
+func (k Kind) NeedsOnlyEpochs() bool { return deliveryClasses[k] == afterEpochs }

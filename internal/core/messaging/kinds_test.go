@@ -1,21 +1,24 @@
 package messaging
 
 import (
-	"os"
-	"regexp"
+	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 )
 
-// Two protocols with one kind would silently replace each other's handler.
-func TestKindsAreDistinct(t *testing.T) {
-	source, err := os.ReadFile("kinds.go")
-	require.NoError(t, err)
-	names := map[string]string{}
-	for _, match := range regexp.MustCompile(`(\w+) +Kind = (\w+)`).FindAllStringSubmatch(string(source), -1) {
-		require.Empty(t, names[match[2]], "%s has the value of another kind", match[1])
-		names[match[2]] = match[1]
+// A relay closes the link if it disagrees with the sender on whether a kind names epochs.
+func TestKindsOfClusterVersion4KeepTheirDeliveryClass(t *testing.T) {
+	for class, kinds := range [][]Kind{
+		afterReplica: {0x01, 0x02, 0x23, 0x24, 0x29, 0x2a, 0x2b, 0x2c, 0x2d, 0x2e, 0x3d, 0x3e, 0x3f},
+		afterEpochs:  {0x20, 0x21, 0x22, 0x25, 0x26, 0x27, 0x28, 0x2f, 0x30, 0x3a, 0x3b, 0x3c},
+		afterPreamble: slices.Concat(
+			[]Kind{0x40, 0x41, 0x42, 0x43, 0x44, 0x46, 0x47, 0x49, 0x4a, 0x4b, 0x4c, 0x4d, 0x4e, 0x4f, 0x50, 0x51, 0x52, 0x53},
+			[]Kind{0x60, 0x61, 0x70, 0x74, 0x75, 0x78, 0x79, 0x80, 0x81, 0x82, 0x83}),
+		stateless: {0x90, 0x91, 0x92},
+	} {
+		for _, kind := range kinds {
+			assert.EqualValues(t, class, deliveryClasses[kind], "kind %#x", kind)
+		}
 	}
-	require.Equal(t, "KindPoll", names["0x22"])
 }

@@ -185,7 +185,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 	for _, name := range []string{
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
 		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
-		"lazy_pulls", "links_grafted", "pushes_without_table", "messages_held_for_epochs",
+		"lazy_pulls", "pushes_without_table", "messages_held_for_epochs",
 		"catch_ups", "ring_comparisons", "waves_started", "waves_replaced_by_pull", "waves_without_base",
 	} {
 		assert.NotZero(t, totals["overlay."+name], "no schedule reached the path %s", name)

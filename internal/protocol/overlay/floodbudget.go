@@ -6,8 +6,8 @@ import (
 	"ringlet/internal/core/messaging"
 )
 
-// Floods are retries of slow requests, and they make every request slower. A
-// leaky bucket breaks that feedback. Each host sees every flood that loads it, so
+// Many hosts may flood at once, as after a power loss. A leaky bucket spreads
+// those floods over time. Each host sees every flood that loads it, so
 // all hosts compute about the same backlog without coordination.
 const (
 	// floodCostPerHost allows 20 fleet-wide floods a second among 1,800 hosts.
@@ -18,9 +18,6 @@ const (
 	floodAllowance = 500 * time.Millisecond
 	// maxFloodBacklog bounds how long one peak postpones later floods.
 	maxFloodBacklog = 3 * time.Second
-	// maxRelayDelay is the delay of the event loop from which a host relays no search. The query,
-	// the offer and the order would each be as late, and together miss the request's deadline.
-	maxRelayDelay = 500 * time.Millisecond
 )
 
 // The claims of unreachable owners' addresses repeat for as long as a fault lasts. They have a
@@ -39,32 +36,6 @@ type floodBudget struct {
 	dials *dialBudget
 	// backlogEnd is when the floods seen so far stop counting against the budget.
 	backlogEnd, claimBacklogEnd time.Duration
-	// isProbing means that a callback, posted at probedAt, measures the delay of the event loop.
-	isProbing bool
-	probedAt  time.Duration
-	// lateUntil is when the last delay of maxRelayDelay or more stops counting.
-	lateUntil time.Duration
-}
-
-// allowRelay reports whether the host relays a flood of kind. The bucket cannot protect a host that
-// has less processor time than it assumes, and whose queue would outlast the searches that fill it.
-func (b *floodBudget) allowRelay(kind messaging.Kind) bool {
-	if kind != messaging.KindSearch && kind != messaging.KindOfferList && kind != messaging.KindClaimRequest {
-		return true
-	}
-	now := b.environment.Now()
-	if !b.isProbing {
-		b.isProbing, b.probedAt = true, now
-		b.environment.Post(b.completeProbe)
-	}
-	return now >= b.lateUntil && now-b.probedAt < maxRelayDelay
-}
-
-func (b *floodBudget) completeProbe() {
-	b.isProbing = false
-	if now := b.environment.Now(); now-b.probedAt >= maxRelayDelay {
-		b.lateUntil = now + maxRelayDelay
-	}
 }
 
 // chargeFlood adds a flood that this host sends or relays to the backlog of its kind.

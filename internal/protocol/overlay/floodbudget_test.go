@@ -43,28 +43,7 @@ func TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood(t *testing.T) {
 	f.runFor(500 * time.Millisecond)
 	assert.False(t, observer.CanFloodClaim())
 	assert.Greater(t, receivedCount, 100)
-	assert.Greater(t, int(f.counters["overlay.searches_dropped"]), 100*len(f.hosts), "each host relays about 120 of the 299")
+	assert.Greater(t, int(f.counters["overlay.claims_dropped"]), 100*len(f.hosts), "each host relays about 120 of the 299")
 	f.runFor(maxClaimBacklog)
 	assert.True(t, observer.CanFloodClaim())
-}
-
-func TestLateHostDropsOnlySearchesAndOnlyBriefly(t *testing.T) {
-	f := startCluster(t, 1, smallCIDR, 2)
-	relay := f.hosts[0]
-	assert.True(t, relay.floodBudget.allowRelay(messaging.KindSearch))
-	relay.loop.ChargeTime(maxRelayDelay)
-	f.runFor(maxRelayDelay + time.Millisecond)
-	assert.False(t, relay.floodBudget.allowRelay(messaging.KindSearch))
-	assert.False(t, relay.floodBudget.allowRelay(messaging.KindOfferList))
-	assert.True(t, relay.floodBudget.allowRelay(messaging.KindPoll))
-
-	hasReceivedQuery := false
-	f.hosts[1].SetHandler(messaging.KindSearch, func(hostid.Node, []byte) error {
-		hasReceivedQuery = true
-		return nil
-	})
-	relay.Broadcast(messaging.Fleet, messaging.KindSearch, 0)
-	f.runFor(maxRelayDelay)
-	assert.True(t, hasReceivedQuery, "the host still sends its own query")
-	assert.True(t, relay.floodBudget.allowRelay(messaging.KindSearch))
 }

@@ -239,8 +239,8 @@ func (r *router) forwardMessage(source *link, m *message) {
 		}
 		return
 	}
-	if isExcess := r.floodBudget.chargeFlood(m.Scope, m.Kind); source != nil && (isExcess || !r.floodBudget.allowRelay(m.Kind)) {
-		r.countEvent("overlay.searches_dropped")
+	if isExcess := r.floodBudget.chargeFlood(m.Scope, m.Kind); source != nil && isExcess {
+		r.countEvent("overlay.claims_dropped")
 		return
 	}
 	frame := encodeFrame(frameMessage, m)
@@ -270,8 +270,7 @@ func (r *router) findAdjacentLink(node hostid.Node) *link {
 func (r *router) selectNextHop(source *link, m *message) *link {
 	target := m.Targets[0]
 	adjacent := r.findAdjacentLink(target)
-	// A message that needs the ring costs a pull on a link that carries no pushes.
-	if adjacent != nil && adjacent.isUp && (!m.needsRing() || (adjacent.purpose != purposeStanding && !adjacent.isLazy)) {
+	if adjacent != nil && adjacent.isUp {
 		return adjacent
 	}
 	// Only a relay that the origin has chosen dials: a broken path would turn each flood into a dial from every host.

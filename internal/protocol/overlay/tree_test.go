@@ -12,6 +12,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/testing/simulator/network"
 )
 
 // maxRecordDelay is the time in which a record reaches every host under load, also after a heal.
@@ -145,5 +146,38 @@ func TestTwoHostsConvergeWithinOneWaveOfHealing(t *testing.T) {
 	for step := range 12 {
 		f := startCluster(t, uint64(step), smallCIDR, 1, 1)
 		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), 1100*time.Millisecond)
+	}
+}
+
+func TestLazyLinkPushesWhileItsEndsStayInDifferentTrees(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 3)
+	root := f.findRoot()
+	children := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current == root })
+	resuming, orphan := children[0], children[1]
+	require.True(t, orphan.links.findGossipLink(resuming.peer.Node).isLazy)
+	resuming.resumeEnd = env.DistantFuture
+	resuming.tree.scheduleUpdate()
+	f.network.SetFilter(func(from, to *network.Machine) bool { return from != resuming.machine && to != resuming.machine })
+	f.runFor(detectionTime + graftDelay + time.Second)
+	require.Positive(t, f.counters["overlay.links_grafted"])
+	for _, author := range f.hosts {
+		f.writeRecords(author, 1)
+	}
+	f.runUntil(time.Second, "convergence", f.isConverged)
+}
+
+func TestTreeEntersEachSiteOnceAndHasItsRootInAHub(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(3) {
+		f := startCluster(t, randomSeed, fleetCIDR, slices.Concat([]int{30, 20}, slices.Repeat([]int{5}, 20))...)
+		entryCounts := map[string]int{}
+		for _, current := range f.hosts {
+			if parent := current.tree.parent; parent == nil || parent.peer.Site != current.peer.Site {
+				entryCounts[current.peer.Site]++
+			}
+		}
+		assert.Equal(t, slices.Repeat([]int{1}, 22), slices.Collect(maps.Values(entryCounts)))
+		assert.Contains(t, []string{"a", "b"}, f.findRoot().peer.Site)
 	}
 }
