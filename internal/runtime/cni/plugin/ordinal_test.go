@@ -51,7 +51,8 @@ func TestReplicaRequestsItsAddressWithinThePolicy(t *testing.T) {
 			continue
 		}
 		requireResult(t, config, variables)
-		<-daemon.requests // The pending releases precede a static address.
+		require.Len(t, daemon.requests, 2, "the pending releases precede a static address")
+		<-daemon.requests
 		require.Contains(t, <-daemon.requests, `"10.32.0.9"`)
 	}
 }
