@@ -117,31 +117,43 @@ func (r *Replica) restoreDelta(payload []byte) error {
 }
 
 // EmitSnapshot emits the replica's state.
-func (r *Replica) EmitSnapshot(emit env.Emit) {
+func (r *Replica) EmitSnapshot(emit env.Emit) { r.CaptureSnapshot()(emit) }
+
+// CaptureSnapshot copies the state cheaply. Its result encodes that copy, and may run on any goroutine.
+func (r *Replica) CaptureSnapshot() (emitEntries func(env.Emit)) {
+	var header, checkpoints env.EntryBuffer
 	if r.genesis == nil {
-		return
+		return header.EmitEntries
 	}
-	emit(entryGenesis, codec.Encode(r.genesis))
-	emit(entryFlags, codec.Encode(r.flags))
+	header.AddEntry(entryGenesis, codec.Encode(r.genesis))
+	header.AddEntry(entryFlags, codec.Encode(r.flags))
 	if r.closures != nil {
-		emit(entryClosures, codec.Encode(r.closures))
+		header.AddEntry(entryClosures, codec.Encode(r.closures))
 	}
 	if r.plan.Revision > 0 {
-		emit(entryPlan, codec.Encode(r.plan))
+		header.AddEntry(entryPlan, codec.Encode(r.plan))
 	}
-	var batch ring.Records
-	for record := range r.ring.Ranges(r.ring.Span()) {
-		if batch = append(batch, record); len(batch) == snapshotBatchSize {
-			emit(entryRecords, batch.Encode())
-			batch = batch[:0]
+	r.emitCheckpoints(checkpoints.AddEntry)
+	captured, epochs := r.ring.Clone(), make([]epoch.Epoch, len(r.epochs))
+	for index, newest := range r.epochs {
+		epochs[index] = *newest // The event loop may still cache a hash in the original.
+	}
+	return func(emit env.Emit) {
+		header.EmitEntries(emit)
+		var batch ring.Records
+		for record := range captured.Ranges(captured.Span()) {
+			if batch = append(batch, record); len(batch) == snapshotBatchSize {
+				emit(entryRecords, batch.Encode())
+				batch = batch[:0]
+			}
 		}
+		emit(entryRecords, batch.Encode())
+		for index := range epochs {
+			emit(entryEpoch, codec.Encode(&epochs[index]))
+		}
+		// A checkpoint follows the records of its wave.
+		checkpoints.EmitEntries(emit)
 	}
-	emit(entryRecords, batch.Encode())
-	for _, newest := range r.epochs {
-		emit(entryEpoch, codec.Encode(newest))
-	}
-	// A checkpoint follows the records of its wave.
-	r.emitCheckpoints(emit)
 }
 
 // snapshotBatchSize is below ring.BatchSize, because peak memory during a

@@ -47,7 +47,7 @@ func (w *writer) createFrameFile(directory string, base int, header logformat.He
 		_, err = file.WriteAt(encoded, int64(base))
 	}
 	if err == nil {
-		err = created.writeFrame(snapshot)
+		err = created.writeParts(snapshot.Sequence, logformat.SplitFrame(snapshot, header.Salt, created.end)...)
 	}
 	if err != nil {
 		w.discardFile(created)
@@ -67,13 +67,20 @@ func (w *writer) discardFile(discarded *frameFile) {
 func (f *frameFile) writeFrame(frame logformat.Frame) error {
 	encoded := logformat.AppendFrame(f.buffer, frame, f.header.Salt, f.end)
 	f.buffer = recycleBuffer(encoded)
-	if _, err := f.file.WriteAt(encoded, int64(f.base+f.end)); err != nil {
-		return err
+	return f.writeParts(frame.Sequence, encoded)
+}
+
+// writeParts appends one encoded frame. Its first part must include the frame's header.
+func (f *frameFile) writeParts(sequence uint64, parts ...[]byte) error {
+	end, checksum := f.end, f.checksum
+	for _, part := range parts {
+		if _, err := f.file.WriteAt(part, int64(f.base+end)); err != nil {
+			return err
+		}
+		end, checksum = end+len(part), crc32.Update(checksum, crc32.IEEETable, part)
 	}
-	f.lastFrameOffset, f.writtenSequence = f.end, frame.Sequence
-	copy(f.lastFrameHeader[:], encoded)
-	f.end += len(encoded)
-	f.checksum = crc32.Update(f.checksum, crc32.IEEETable, encoded)
+	f.lastFrameOffset, f.writtenSequence, f.end, f.checksum = f.end, sequence, end, checksum
+	copy(f.lastFrameHeader[:], parts[0])
 	return nil
 }
 

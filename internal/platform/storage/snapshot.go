@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/platform/storage/logformat"
@@ -61,6 +62,17 @@ func (s *Store) BeginSnapshot() *Snapshot {
 	s.needsMirror = false
 	s.snapshot = &Snapshot{store: s, state: logformat.Frame{Sequence: s.lastSequence}}
 	return s.snapshot
+}
+
+// ReserveCapacity spares Add the copies of a growing buffer, which would double a large snapshot's memory.
+// It waits for a running disk operation.
+func (snapshot *Snapshot) ReserveCapacity() {
+	s := snapshot.store
+	s.acquireWriter()
+	defer s.releaseWriter()
+	if log := s.writer.log; log != nil {
+		snapshot.state.Entries = slices.Grow(snapshot.state.Entries, log.snapshotEnd+log.snapshotEnd/8)
+	}
 }
 
 // Add copies an entry into the snapshot, without I/O. A payload over

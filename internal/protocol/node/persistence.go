@@ -60,13 +60,26 @@ func (n *Node) Restore(kind env.EntryKind, payload []byte) error {
 
 // EmitSnapshot emits entries that replace the log up to the instant at which it
 // calls markCut. markCut runs before the first emit and must not block.
-func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) {
+func (n *Node) EmitSnapshot(markCut func(), emit env.Emit) { n.CaptureState(markCut)(emit) }
+
+// CaptureState is the part of EmitSnapshot that needs the event loop. Its result
+// encodes the ring, the member tables and the allocations, and may run on any goroutine.
+func (n *Node) CaptureState(markCut func()) (emitEntries func(env.Emit)) {
 	allocations := n.Allocator.CaptureSnapshot(markCut)
-	emit(entryNode, codec.Encode(n.stored))
-	// The genesis precedes the allocator's entries, so that a changed --cidr is
-	// reported as such before any offset is checked against it.
-	n.Replica.EmitSnapshot(emit)
-	allocations.EmitEntries(emit)
+	stored, emitReplica := codec.Encode(n.stored), n.Replica.CaptureSnapshot()
+	var others env.EntryBuffer
+	n.emitOtherComponents(others.AddEntry)
+	return func(emit env.Emit) {
+		emit(entryNode, stored)
+		// The genesis precedes the allocator's entries, so that a changed --cidr is
+		// reported as such before any offset is checked against it.
+		emitReplica(emit)
+		allocations.EmitEntries(emit)
+		others.EmitEntries(emit)
+	}
+}
+
+func (n *Node) emitOtherComponents(emit env.Emit) {
 	n.Founder.EmitSnapshot(emit)
 	n.Membership.EmitSnapshot(emit)
 	n.Ownership.EmitSnapshot(emit)

@@ -3,6 +3,7 @@ package node_test
 import (
 	"runtime/debug"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,4 +40,19 @@ func TestSnapshotCutIsMarkedWithinTheAllocatorsCapture(t *testing.T) {
 	host.Node.EmitSnapshot(func() { stacks = append(stacks, string(debug.Stack())) }, func(env.EntryKind, []byte) {})
 	require.Len(t, stacks, 1)
 	require.Contains(t, stacks[0], "(*Allocator).CaptureSnapshot(")
+}
+
+func TestCapturedStateIsUnaffectedByLaterChanges(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{})
+	host := cluster.AddHosts("a", 3)[0]
+	cluster.Bootstrap()
+	var expected, actual, changed env.EntryBuffer
+	host.Node.EmitSnapshot(func() {}, expected.AddEntry)
+	emitEntries := host.Node.CaptureState(func() {})
+	cluster.AddHosts("a", 2)
+	cluster.RunFor(10 * time.Second)
+	emitEntries(actual.AddEntry)
+	require.Equal(t, expected, actual)
+	host.Node.EmitSnapshot(func() {}, changed.AddEntry)
+	require.NotEqual(t, expected, changed)
 }

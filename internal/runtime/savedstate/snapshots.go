@@ -32,20 +32,19 @@ func (s *State) ServeSnapshotRequests(ctx context.Context, saveSnapshot func() e
 	}
 }
 
-// SaveSnapshot copies the state of host on loop, and writes it outside. It has
+// SaveSnapshot copies the state of host on loop, and encodes and writes it outside. It has
 // no timeout, because the store makes no new request while a snapshot is open.
 func (s *State) SaveSnapshot(loop *eventloop.Loop, host *node.Node, counters env.Counters) error {
-	captured := make(chan *storage.Snapshot, 1)
+	var snapshot *storage.Snapshot
+	captured := make(chan func(env.Emit), 1)
 	loop.PostBulk(func() {
-		var snapshot *storage.Snapshot
-		host.EmitSnapshot(
-			func() { snapshot = s.BeginSnapshot() },
-			func(kind uint8, payload []byte) { snapshot.Add(kind, payload) })
 		counters.Increment("daemon.snapshots_captured")
-		captured <- snapshot
+		captured <- host.CaptureState(func() { snapshot = s.BeginSnapshot() })
 	})
 	select {
-	case snapshot := <-captured:
+	case emitEntries := <-captured:
+		snapshot.ReserveCapacity()
+		emitEntries(snapshot.Add)
 		return snapshot.Commit()
 	case <-loop.Stopped():
 		return storage.ErrClosed

@@ -42,14 +42,22 @@ type Frame struct {
 // AppendFrame appends to buffer the encoding of frame at offset in the file
 // with the given salt.
 func AppendFrame(buffer []byte, frame Frame, salt uint64, offset int) []byte {
+	buffer = appendFrameHeader(slices.Grow(buffer, FrameOverhead+len(frame.Entries)), frame, salt, offset)
+	return append(append(buffer, frame.Entries...), sentinel)
+}
+
+// SplitFrame returns the bytes that AppendFrame would append, in parts, without copying frame.Entries.
+func SplitFrame(frame Frame, salt uint64, offset int) [][]byte {
+	return [][]byte{appendFrameHeader(nil, frame, salt, offset), frame.Entries, {sentinel}}
+}
+
+func appendFrameHeader(buffer []byte, frame Frame, salt uint64, offset int) []byte {
 	start := len(buffer)
-	buffer = append(slices.Grow(buffer, FrameOverhead+len(frame.Entries)), sentinel)
+	buffer = append(buffer, sentinel)
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(frame.Entries)))
 	buffer = binary.LittleEndian.AppendUint64(buffer, frame.Sequence)
 	buffer = binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(frame.Entries))
 	buffer = binary.LittleEndian.AppendUint32(buffer, computeHeaderChecksum(buffer[start:], salt, offset))
-	buffer = append(buffer, sentinel)
-	buffer = append(buffer, frame.Entries...)
 	return append(buffer, sentinel)
 }
 
