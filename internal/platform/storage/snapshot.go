@@ -71,7 +71,7 @@ func (snapshot *Snapshot) ReserveCapacity() {
 	s.acquireWriter()
 	defer s.releaseWriter()
 	if log := s.writer.log; log != nil {
-		snapshot.state.Entries = slices.Grow(snapshot.state.Entries, log.snapshotEnd+log.snapshotEnd/8)
+		snapshot.state.Entries = slices.Grow(snapshot.state.Entries, log.snapshotEnd+log.snapshotEnd/4)
 	}
 }
 
