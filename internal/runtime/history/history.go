@@ -22,6 +22,15 @@ const (
 	logDrainTimeout = 2 * time.Second
 )
 
+// computeWriteDelay returns the time until the daemon's first tick that is at least batchDelay away.
+func computeWriteDelay() time.Duration {
+	delay := wakeup.ComputeTickDelay(wakeup.TickInterval)
+	if delay < batchDelay {
+		delay += wakeup.TickInterval
+	}
+	return delay
+}
+
 // Writer logs one line for each allocation and release, whatever caused it.
 type Writer struct {
 	// Handler may block.
@@ -46,7 +55,7 @@ func (w *Writer) Start() <-chan struct{} {
 		}
 	})
 	var held []allocator.Allocation
-	w.events, held = w.Allocator.RecordEvents(func() { timer.Reset(batchDelay) })
+	w.events, held = w.Allocator.RecordEvents(func() { timer.Reset(computeWriteDelay()) })
 	isWritten := make(chan struct{})
 	go func() {
 		defer close(isWritten)
@@ -61,7 +70,7 @@ func (w *Writer) Start() <-chan struct{} {
 			select {
 			case <-isDue:
 				if w.logEvents(w.Loop.Now()-batchDelay) > 0 {
-					timer.Reset(batchDelay)
+					timer.Reset(computeWriteDelay())
 				}
 			case <-w.Loop.Stopped():
 				w.logEvents(w.Loop.Now())

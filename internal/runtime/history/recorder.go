@@ -89,7 +89,7 @@ func StartRecorder(config RecorderConfig) *Recorder {
 // beginRecording discards the waiting events, and takes the current state instead.
 func (r *Recorder) beginRecording() {
 	var held []allocator.Allocation
-	r.allocations, held = r.Allocator.RecordEvents(func() { r.timer.Reset(batchDelay) })
+	r.allocations, held = r.Allocator.RecordEvents(func() { r.timer.Reset(computeWriteDelay()) })
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
 	r.end = max(r.end, timeline.ConvertTime(time.Now()))
@@ -146,7 +146,7 @@ func (r *Recorder) queueEvent(event timeline.Event) {
 	event.Time = timeline.ConvertTime(time.Now())
 	r.pending = append(r.pending, event)
 	if len(r.pending) == 1 {
-		r.timer.Reset(batchDelay)
+		r.timer.Reset(computeWriteDelay())
 	}
 }
 
@@ -180,7 +180,7 @@ func (r *Recorder) writeEvents(minAge time.Duration) timeline.SegmentID {
 	r.applyInitialEvents()
 	batch, hasLaterEvents, hasLostEvents := r.takeBatch(minAge)
 	if hasLaterEvents || hasLostEvents {
-		r.timer.Reset(batchDelay)
+		r.timer.Reset(computeWriteDelay())
 	}
 	if hasLostEvents {
 		r.Logger.Warn("the address history has a gap, because its disk is too slow")
