@@ -500,12 +500,12 @@ func (t *topology) releaseSurplusLinks(current *maintenanceRun) {
 	}
 }
 
-// cancelSurplusDials ends the dials to members that no walk reaches any more. It keeps a dial to a neighbor:
-// two hosts that have just accepted each other's dials would otherwise close both links.
+// cancelSurplusDials ends the dials to members that no walk reaches any more. It keeps a dial
+// that has sent its hello, because the peer may already rely on that link instead of its own dial.
 func (t *topology) cancelSurplusDials(current *maintenanceRun) {
 	var surplus []*link
 	for node, previous := range t.contacts {
-		if previous.dial != nil && current.contacts[node] != previous && t.links.findGossipLink(node) == nil {
+		if previous.dial != nil && !previous.dial.isUp && current.contacts[node] != previous {
 			surplus = append(surplus, previous.dial)
 		}
 	}
