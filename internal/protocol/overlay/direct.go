@@ -81,7 +81,7 @@ func (d *directLinks) dialDirectLink(target hostid.Node) *link {
 	l = d.links.dialLink(endpoint, target, purposeDirect, func(_ *hello, err error) {
 		d.budget.settleDial(l)
 		if err != nil && !errors.Is(err, errDialCanceled) && expectsPath {
-			d.observers.reportUnreachable(target)
+			d.observers.reportUnreachable(l)
 		}
 	})
 	d.addDirectLink(l)

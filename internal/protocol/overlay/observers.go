@@ -1,6 +1,9 @@
 package overlay
 
 import (
+	"slices"
+	"time"
+
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -15,10 +18,26 @@ type observerList struct {
 	unreachable expiringCache[hostid.Node, bool]
 	// answered holds the arguments of reportAnswer for as long as an earlier dial can still time out.
 	answered expiringCache[hostid.Node, bool]
+	// reconnectedAt is when the host last opened a gossip link after having none.
+	reconnectedAt time.Duration
 }
 
-func (o *observerList) reportUnreachable(node hostid.Node) {
+// recordReconnection forgets the failed dials of an isolated host, which describe its own
+// cut. Otherwise it would report every member that it has tried.
+func (o *observerList) recordReconnection() {
+	o.reconnectedAt = o.environment.Now()
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(o.unreachable.listKeys()))) {
+		o.unreachable.removeKey(node)
+		o.reportReachability(node)
+	}
+}
+
+func (o *observerList) reportUnreachable(dial *link) {
+	node := dial.peer.Node
 	o.environment.Counters.Increment("overlay.dials_failed")
+	if dial.openedAt < o.reconnectedAt && !dial.isAccepted {
+		return
+	}
 	if hasAnswered, _ := o.answered.getEntry(node); !hasAnswered {
 		o.unreachable.putEntry(node, true)
 	}

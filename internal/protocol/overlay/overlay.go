@@ -182,6 +182,9 @@ func (o *Overlay) handleEstablished(l *link) {
 		return
 	}
 	if l.purpose.isGossip() {
+		if len(o.links.gossip) == 1 {
+			o.observers.recordReconnection()
+		}
 		o.pushes.startPushing(l)
 		o.tree.scheduleUpdate()
 		o.maintenance.scheduleRun()

@@ -107,7 +107,7 @@ func (s *standingLinks) dialTarget(target *standingTarget, member *epoch.Member)
 	s.environment.Counters.Increment("overlay.standing_dials")
 	target.outbound = s.links.dialLink(member.Endpoint, target.node, purposeStanding, func(_ *hello, err error) {
 		if err != nil && !errors.Is(err, errDialCanceled) && !errors.Is(err, errPeerFull) {
-			s.observers.reportUnreachable(target.node)
+			s.observers.reportUnreachable(target.outbound)
 		}
 	})
 }

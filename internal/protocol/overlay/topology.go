@@ -451,7 +451,7 @@ func (t *topology) dialContact(target *contact) {
 		}
 		t.maintenance.scheduleRun()
 		if err != nil && !errors.Is(err, errPeerFull) && t.expectsPath(target.member) {
-			t.observers.reportUnreachable(node)
+			t.observers.reportUnreachable(dial)
 		}
 	})
 	target.dial = dial
