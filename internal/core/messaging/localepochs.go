@@ -8,6 +8,8 @@ import "ringlet/internal/core/epoch"
 func SelectEpochs(kind Kind, sender Peer, epochs []*epoch.Epoch) []*epoch.Epoch {
 	switch kind {
 	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAnswerBatch, KindAcceptance, KindHeartbeat:
+	case KindSplitReport, KindSplitPoll, KindSplitAnswer:
+		// These affect only what `status` shows, and an outage causes some for each site.
 	default:
 		return epochs
 	}

@@ -176,3 +176,15 @@ func TestHostsOfOneSwitchFindEachOtherInALargeSite(t *testing.T) {
 	f.runFor(3 * settleTime)
 	assert.Less(t, int(f.counters["overlay.sweep_dials"]), maxSweepDialCount+maxScanConcurrency)
 }
+
+func TestReconnectedHostForgetsTheFailedDialsOfItsIsolation(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 50)
+	isolated := f.hosts[10]
+	f.partitionHosts([]*host{isolated})
+	f.runFor(2 * settleTime)
+	require.Len(t, isolated.ListUnreachable(), len(f.hosts)-1)
+	f.healNetwork()
+	f.runFor(settleTime)
+	assert.Empty(t, isolated.ListUnreachable())
+}
