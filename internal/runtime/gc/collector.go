@@ -12,6 +12,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/container"
+	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/request"
 )
 
@@ -54,12 +55,14 @@ type Collector struct {
 	// absenceByID holds, for each container that the run at judgedAt has found missing, how long the runs have observed that.
 	absenceByID         map[string]time.Duration
 	judgedAt, nextRunAt time.Duration
+	// observedUntil is a time up to which every allocation has a known namespace and runtime.
+	observedUntil time.Duration
 }
 
 // NewCollector returns a collector with the observations saved in config.DataDirectory.
 func NewCollector(store *LocalStore, config CollectorConfig, logger *slog.Logger) *Collector {
 	collector := &Collector{config: config, store: store, sources: listStandardSources(config.RunDirectory), observations: loadObservations(config.DataDirectory, logger)}
-	collector.dockerAllocated = make(chan struct{}, 1)
+	collector.dockerAllocated, collector.observedUntil = make(chan struct{}, 1), env.DistantPast
 	if config.Named != nil {
 		collector.sources = map[runtimeSocket]Source{"named": config.Named}
 	}
@@ -78,7 +81,7 @@ func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err
 	now := c.store.host.Now()
 	selector := request.SelectAll
 	if now < c.nextRunAt {
-		selector = selectRequestedSince(now - c.config.Interval)
+		selector = selectRequestedSince(max(now-c.config.Interval, c.observedUntil))
 	}
 	allocations, err := c.store.host.Lookup(selector)
 	if err != nil {
@@ -172,6 +175,10 @@ func (c *Collector) observeNew(ctx context.Context, allocations []allocator.Allo
 		if isUnnamed || hasUnknownRuntime {
 			unobserved = append(unobserved, c.store.describeAllocation(allocation, now))
 		}
+	}
+	if len(unlocated)+len(unobserved) == 0 {
+		// The margin covers a request that had not been committed at the lookup.
+		c.observedUntil = now - ObservationInterval
 	}
 	_, scanErr := c.store.inspectAllocations(unlocated, now)
 	_, err := c.askRuntimes(ctx, unobserved)

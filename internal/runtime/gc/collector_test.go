@@ -136,6 +136,21 @@ func TestNewAllocationIsObservedBeforeTheInterval(t *testing.T) {
 	require.Zero(t, f.countHeldAfter(DefaultMinAge))
 }
 
+func TestNewAllocationIsObservedAfterIdleRunsAndAfterItsRuntimeHasMissedIt(t *testing.T) {
+	f := newCollectorFixture(t)
+	for range 3 {
+		require.NoError(t, f.collectAfter(ObservationInterval))
+	}
+	address := f.host.MustAllocate(t, "docker/a")
+	for range 4 {
+		f.serveDocker(`{"Containers":{}}`)
+		require.NoError(t, f.collectAfter(ObservationInterval))
+	}
+	f.serveDocker(`{"Containers":{"a":{"IPv4Address":"` + address + `/24"}}}`)
+	require.NoError(t, f.collectAfter(ObservationInterval))
+	require.NotEmpty(t, f.observations.socketByID["docker/a"])
+}
+
 // CRI-O lists no sandbox until it has started, and containerd none after it has lost its store.
 func TestRuntimeFreesNothingThatTheKernelShows(t *testing.T) {
 	for _, isNamed := range []bool{false, true} {
