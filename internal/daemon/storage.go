@@ -24,7 +24,7 @@ func (i *instance) saveSnapshot() error {
 }
 
 func (i *instance) reportStorageHealth(err error) {
-	i.loop.Post(func() { i.node.Membership.SetStorageFailed(err != nil) })
+	i.loop.Post(func() { i.node.Membership.GetHealth().SetStorageFailed(err != nil) })
 	if err != nil {
 		i.logger.Error("storage has failed", "error", err)
 	} else {

@@ -173,3 +173,23 @@ func (e *Epoch) validateRows(rows []*Member) error {
 func (e *Epoch) wrapError(err error) error {
 	return fmt.Errorf("epoch %d of domain %s: %w", e.Number, e.Domain, err)
 }
+
+// FindActiveMember returns the active identity of node, or nil.
+func (e *Epoch) FindActiveMember(node hostid.Node) *Member {
+	for _, member := range e.ListNodeMembers(node) {
+		if member.State == Active {
+			return member
+		}
+	}
+	return nil
+}
+
+// ListActiveNodes returns the nodes of the active members, sorted.
+func (e *Epoch) ListActiveNodes() (nodes []hostid.Node) {
+	for _, member := range e.Members {
+		if member.State == Active {
+			nodes = append(nodes, member.ID.Node)
+		}
+	}
+	return nodes
+}

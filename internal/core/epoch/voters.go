@@ -192,3 +192,21 @@ func (e *Epoch) hasEnded(id hostid.ID, poll *PollResult) bool {
 		return other.Domain == id.Domain && other.IsFencedOrRetired(id)
 	})
 }
+
+// ListNodes returns the nodes of the voters, in their order.
+func (v Voters) ListNodes() []hostid.Node {
+	nodes := make([]hostid.Node, len(v))
+	for index, voter := range v {
+		nodes[index] = voter.Node
+	}
+	return nodes
+}
+
+// ListRecentVoters returns, sorted, the nodes that a poll of any of epochs needs.
+func ListRecentVoters(epochs ...*Epoch) (nodes []hostid.Node) {
+	for _, newest := range epochs {
+		nodes = append(append(nodes, newest.Voters.ListNodes()...), newest.PreviousVoters.ListNodes()...)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}

@@ -236,7 +236,7 @@ func TestCheckTellsALostQuorumFromMissingAnswers(t *testing.T) {
 	require.NoError(t, operator.Recover().Wait().Err)
 	require.True(t, operator.CheckFleet().Wait().Result.HasPassed)
 	for _, host := range sites[0] {
-		require.Empty(t, host.Node.Membership.ListMissingQuorums())
-		require.Empty(t, host.Node.Membership.ListNotices())
+		require.Empty(t, host.Node.Reclaimer.ListMissingQuorums())
+		require.Empty(t, host.Node.Reclaimer.ListNotices())
 	}
 }

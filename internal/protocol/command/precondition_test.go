@@ -94,7 +94,7 @@ func TestPlanOfAClosedDomainIsNotConfirmed(t *testing.T) {
 	require.Equal(t, []string{"a"}, operator.CloseUnreachableDomains().Wait().Result.ClosedSites)
 	requireRefusal(t, operator.ChangePlan(change).Wait().Err, advice.CauseRecoveryUnfinished, "may not last")
 	require.True(t, operator.CheckFleet().Wait().Result.HasUnfinishedRecovery)
-	require.Regexp(t, "recover", operator.Node.Membership.ListNotices())
+	require.Regexp(t, "recover", operator.Node.Reclaimer.ListNotices())
 }
 
 func TestReservationFailsIfAnotherCommandUndoesItDuringTheConfirmation(t *testing.T) {

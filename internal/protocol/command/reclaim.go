@@ -9,13 +9,13 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/audit"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/protocol/view"
 )
 
 // ReclaimResult is the outcome of ReclaimHosts.
 type ReclaimResult struct {
-	Reports   []membership.HostReport
+	Reports   []reclaim.HostReport
 	Unchecked []api.UncheckedHost
 }
 
@@ -28,7 +28,7 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 			done(ReclaimResult{}, err)
 			return
 		}
-		r.node.Membership.Reclaim(request.Hosts, request.IsDestroyed, func(reports []membership.HostReport, err error) {
+		r.node.Reclaimer.Reclaim(request.Hosts, request.IsDestroyed, func(reports []reclaim.HostReport, err error) {
 			done(ReclaimResult{reports, unchecked}, err)
 		})
 	}
@@ -94,7 +94,7 @@ func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]ap
 		done(nil, err)
 		return
 	}
-	if err := r.node.Membership.CheckIdentities(hosts); err != nil {
+	if err := r.node.Reclaimer.CheckIdentities(hosts); err != nil {
 		done(nil, api.NewError(api.InvalidRequest, "%v", err))
 		return
 	}

@@ -1,11 +1,15 @@
 package membership
 
 import (
+	"time"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/health"
 )
 
 // This file is the interface for the other packages. Each method names the component that does the work.
@@ -60,20 +64,6 @@ func (m *Membership) Export(records ring.Records, done func()) { m.exports.start
 // PendingExports returns the logged exports that are not yet in the ring.
 func (m *Membership) PendingExports() ring.Records { return m.exports.listPending() }
 
-// ExplainNotReady says why Self is zero, and the next step.
-func (m *Membership) ExplainNotReady() string { return m.reporter.explainNotReady() }
-
-// ListUnreachableHosts reports on every suspended, fenced or unreachable member
-// of every domain. It sends nothing.
-func (m *Membership) ListUnreachableHosts() []HostReport { return m.reporter.listUnreachableHosts() }
-
-// Reclaim asks the domain of each target, an identity or an unambiguous name,
-// what is missing, and records evidence if destroyed is true. It calls done
-// once, with an error only for an invalid target or a host that is not ready.
-func (m *Membership) Reclaim(targets []string, destroyed bool, done func([]HostReport, error)) {
-	m.reclaimer.reclaimHosts(targets, destroyed, done)
-}
-
 // CheckLeave returns the error with which Leave would fail at once, if any.
 func (m *Membership) CheckLeave() error { return m.leaver.checkLeave() }
 
@@ -87,21 +77,43 @@ func (m *Membership) AwaitEligibility(done func()) {
 // It then durably marks the identity as left, publishes that, and calls done once.
 func (m *Membership) Leave(drain Drain, done func(error)) { m.leaver.startLeave(drain, done) }
 
-// ListMissingQuorums maps each site that seems to have no quorum to an explanation. It sends nothing.
-func (m *Membership) ListMissingQuorums() map[string]string { return m.reporter.listMissingQuorums() }
+// GetHealth returns the monitor that the membership protocol uses.
+func (m *Membership) GetHealth() *health.Monitor { return m.health }
 
-// ListNotices describes shared machine IDs, and an unfinished recovery.
-func (m *Membership) ListNotices() []string { return m.reporter.listNotices() }
+// GetPeer returns the argument of Start.
+func (m *Membership) GetPeer() messaging.Peer { return m.self }
 
-// SetStorageFailed tells whether the log cannot be synced. While it cannot, the host
-// announces that to its peers, and does not blame them for its failed connections.
-func (m *Membership) SetStorageFailed(hasFailed bool) {
-	if m.storage.hasFailed != hasFailed {
-		m.storage.hasFailed = hasFailed
-		m.health.ignoreFailuresUntil = m.environment.Now() + messaging.UnreachableRetention
-		m.storage.announceFailure()
-	}
+// GetLatestID returns the host's latest identity. isCurrent means that it is pending or admitted.
+func (m *Membership) GetLatestID() (id hostid.ID, isCurrent bool) {
+	return m.identity.ID, m.identity.hasIdentity()
 }
 
-// ListVoidMembers returns the members that the fence hook has reported as destroyed while they ran.
-func (m *Membership) ListVoidMembers() []*epoch.Member { return m.reporter.listVoidMembers() }
+// HasReachedQuorum reports whether the hosts that answered can run a round after polled, or after a later epoch.
+func (m *Membership) HasReachedQuorum(polled *epoch.Epoch, answered paxos.NodeSet) bool {
+	return m.freezer.hasReachedQuorum(polled, answered)
+}
+
+// DeclareDestroyed publishes evidence against a member to its domain, for up to DeclarationTimeout.
+func (m *Membership) DeclareDestroyed(id hostid.ID) { m.domains.declareDestroyed(id) }
+
+// WithdrawDeclaration stops publishing the evidence of DeclareDestroyed.
+func (m *Membership) WithdrawDeclaration(id hostid.ID) {
+	delete(m.domains.getDomain(id.Domain).notices.declarations, id)
+}
+
+// WaitUntil calls done once, in a later event, when isSatisfied is true after an epoch, or timeout has passed.
+func (m *Membership) WaitUntil(timeout time.Duration, isSatisfied func() bool, done func(isSatisfied bool)) {
+	m.waitList.waitUntil(timeout, isSatisfied, done)
+}
+
+// HasEnded reports whether the replica shows id as fenced, retired or in a closed domain.
+func (m *Membership) HasEnded(id hostid.ID) bool { return m.hasEnded(id) }
+
+// HasFenceHook reports whether SetFenceHook has set one.
+func (m *Membership) HasFenceHook() bool { return m.fenceHook != nil }
+
+// GetSharedMachineIDs returns the machine IDs that identify no host. The caller must not modify the result.
+func (m *Membership) GetSharedMachineIDs() map[string]bool { return m.machineIDs.getShared() }
+
+// HasFailedStorage reports whether node has announced a failed disk within the last seconds.
+func (m *Membership) HasFailedStorage(node hostid.Node) bool { return m.health.HasFailedStorage(node) }

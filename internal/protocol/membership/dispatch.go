@@ -31,7 +31,6 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, messaging.KindHeartbeat, func(from hostid.Node, message *heartbeat) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.scheduler.handleHeartbeat(from, message) })
 	})
-	registerHandler(m, messaging.KindSplitReport, m.handleSplitReport)
 	registerHandler(m, messaging.KindNotice, func(from hostid.Node, message *notice) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error {
 			if d.notices.isVoter() && m.identity.inheritEvidence(message.Abandoned) {
@@ -42,12 +41,6 @@ func (m *Membership) registerHandlers() {
 	})
 	registerHandler(m, messaging.KindRelease, m.releases.handleRelease)
 	registerHandler(m, messaging.KindDomainRequest, m.founder.handleDomainRequest)
-	registerHandler(m, messaging.KindLivenessRequest, m.poller.handleRequest)
-	registerHandler(m, messaging.KindLivenessAnswer, m.poller.handleAnswer)
-	registerHandler(m, messaging.KindUnsyncedAnswer, m.poller.handleUnsyncedAnswer)
-	// These promise nothing, so a host that may not vote handles them too.
-	messaging.Register(m.network, messaging.KindUnsyncedRequest, m.poller.handleUnsyncedRequest)
-	messaging.Register(m.network, messaging.KindStorageFailure, m.storage.handleStorageFailure)
 }
 
 // dispatchToDomain drops a message that is not for the newest epoch of its domain, or whose domain is closed or frozen.
@@ -94,23 +87,6 @@ func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *write
 	case message.Header.Domain == m.identity.ID.Domain:
 		m.admission.recordAdmissionAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
 		m.exports.recordExportAcknowledgement(from, message, m.replica.Epoch(message.Header.Domain))
-	}
-	return nil
-}
-
-func (m *Membership) handleSplitReport(_ hostid.Node, message *splitReport) error {
-	switch newest := m.replica.Epoch(message.Domain); {
-	case newest != nil && message.PolledEpoch != 0:
-		m.domains.getDomain(message.Domain).split.recordSilentMembers(message)
-		return nil
-	case newest == nil || newest.Site == m.self.Site:
-		return nil
-	}
-	state, now := m.domains.getDomain(message.Domain).split, m.environment.Now()
-	state.task.Cancel()
-	state.expiry, state.earliestPoll = 0, now+splitPollInterval
-	if message.IsUnreachable {
-		state.expiry = now + splitRetention
 	}
 	return nil
 }

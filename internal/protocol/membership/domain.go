@@ -24,7 +24,6 @@ type domain struct {
 	coordinator *coordinator
 	notices     *notifier
 	hook        *hookCaller
-	split       *splitDetector
 }
 
 // domainTable holds the host's state for every domain.
@@ -60,16 +59,6 @@ func (d *domain) applyEpoch(delta *epoch.Delta) {
 
 func computeJitterWindow(newest *epoch.Epoch) time.Duration {
 	return min(jitterPerMember*time.Duration(len(newest.Members)), maxJitterWindow)
-}
-
-// findActiveMember returns the active identity of node in newest, or nil.
-func findActiveMember(newest *epoch.Epoch, node hostid.Node) *epoch.Member {
-	for _, member := range newest.ListNodeMembers(node) {
-		if member.State == epoch.Active {
-			return member
-		}
-	}
-	return nil
 }
 
 func listMembersInState(newest *epoch.Epoch, state epoch.State) []*epoch.Member {
@@ -110,23 +99,10 @@ func (t *domainTable) scheduleRounds(changed *epoch.Epoch, delta *epoch.Delta) {
 	}
 }
 
-// scheduleSplitPoll polls the remote domain of node if a dial to it contradicts
-// what is known about that domain, or if that knowledge is getting old.
-func (t *domainTable) scheduleSplitPoll(node hostid.Node, isConnected bool) {
-	for _, newest := range t.replica.Epochs() {
-		if newest.Site == t.self.Site || findActiveMember(newest, node) == nil || !t.replica.HasMember(t.self.Node) {
-			continue
-		}
-		if d := t.getDomain(newest.Domain); (isConnected && d.split.isUnreachable()) || (!isConnected && t.environment.Now() >= d.split.earliestPoll) {
-			d.split.task.ScheduleWithin(t.environment.DrawDelay(splitPollJitter))
-		}
-	}
-}
-
 // declareDestroyed publishes evidence against a member to its domain.
 func (t *domainTable) declareDestroyed(id hostid.ID) {
 	notices := t.getDomain(id.Domain).notices
-	notices.declarations[id] = t.environment.Now() + declarationTimeout
+	notices.declarations[id] = t.environment.Now() + DeclarationTimeout
 	notices.retry.restartWithin(0)
 }
 

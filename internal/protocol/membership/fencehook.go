@@ -41,7 +41,6 @@ type FenceHook = func(query HookQuery, done func(HookResult))
 type hookCaller struct {
 	domainScope
 	identity   *identityKeeper
-	storage    *storageWatch
 	machineIDs *machineIDIndex
 	domains    *domainTable
 
@@ -172,7 +171,7 @@ func (h *hookCaller) publishResult(query HookQuery, result HookResult) {
 	}
 	for _, member := range query.Unreachable {
 		isEvidence := isDestroyed[member.ID] && record.GetStatus(member.ID) == epoch.HookVerified && h.machineIDs.isIdentifiable(member)
-		if isEvidence && !h.storage.hasFailedStorage(member.ID.Node) {
+		if isEvidence && !h.health.HasFailedStorage(member.ID.Node) {
 			h.countEvent("fence_hook_evidence")
 			h.domains.declareDestroyed(member.ID)
 		}

@@ -18,7 +18,7 @@ func requireSurvivesOutage(t *testing.T, cluster *simulator.Cluster, host *simul
 	cluster.Isolate(host)
 	cluster.RunFor(time.Minute)
 	require.True(t, getEpoch(cluster.Hosts[0]).HasState(id, epoch.Suspended))
-	require.Contains(t, cluster.Hosts[0].Node.Membership.ListUnreachableHosts()[0].Explanation, "the fence hook is not asked")
+	require.Contains(t, cluster.Hosts[0].Node.Reclaimer.ListUnreachableHosts()[0].Explanation, "the fence hook is not asked")
 	cluster.Heal()
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }
@@ -47,14 +47,14 @@ func TestMistakenReportIsVoidUntilTheMachineIDChanges(t *testing.T) {
 	}
 	clear(cluster.ReportedMachineIDs)
 	cluster.RunFor(time.Minute)
-	require.Regexp(t, `void: "a-4"`, observer.Node.Membership.ListNotices())
+	require.Regexp(t, `void: "a-4"`, observer.Node.Reclaimer.ListNotices())
 	cluster.ReportedMachineIDs[reported.Config.MachineID] = true
 	requireSurvivesOutage(t, cluster, reported)
 
 	reported.Config.MachineID = "corrected"
 	reported.Reboot()
 	cluster.RunFor(10 * time.Second)
-	require.Empty(t, observer.Node.Membership.ListNotices())
+	require.Empty(t, observer.Node.Reclaimer.ListNotices())
 	reported.Destroy()
 	cluster.RequireWithin(30*time.Second, cluster.ExplainStrandedSpace)
 }

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/health"
 )
 
 const (
@@ -24,7 +25,6 @@ const (
 type domainFounder struct {
 	*process
 	identity *identityKeeper
-	poller   *poller
 	freezer  *freezer
 
 	foundings map[string]bool
@@ -75,11 +75,9 @@ func (f *domainFounder) pollStalledDomains(request *domainRequest) {
 		return slices.ContainsFunc(stalled, func(polled *epoch.Epoch) bool { return f.freezer.hasReachedQuorum(polled, answered) })
 	}
 	f.countEvent("stalled_domain_polled")
-	f.poller.startPoll(&LivenessPoll{
-		Targets: append(ListRecentVoters(stalled...), ListRecentVoters(own)...), Timeout: quorumTimeout, IsSufficient: hasSiteQuorum,
-		isAutomatic: true,
-		Done: func(answers LivenessAnswers) {
-			answered := answers.CollectNodes()
+	f.health.StartProbe(&health.Probe{
+		Targets: epoch.ListRecentVoters(append(stalled, own)...), Timeout: health.QuorumTimeout, IsSufficient: hasSiteQuorum,
+		Done: func(answered paxos.NodeSet) {
 			f.finishFounding(request, !hasSiteQuorum(answered) && f.freezer.hasReachedQuorum(own, answered))
 		},
 	})

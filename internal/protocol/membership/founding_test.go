@@ -1,8 +1,6 @@
 package membership
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -58,13 +56,13 @@ func TestDomainIsFoundedOnlyIfTheOwnQuorumAnswersAndTheStalledOneDoesNot(t *test
 	}{{[]hostid.ID{localID, peerID}, true}, {[]hostid.ID{localID}, false}, {[]hostid.ID{localID, peerID, foreignID}, false}} {
 		h := newMockHost(t)
 		stalled := h.storeTable(t, 2, "b", &epoch.Member{ID: foreignID})
+		h.founder.foundings["b"] = true
 		h.founder.pollStalledDomains(&domainRequest{Site: "b", StalledEpochs: []header{createHeader(stalled)}})
-		require.Len(t, h.poller.polls, 1)
-		token := slices.Collect(maps.Keys(h.poller.polls))[0]
+		request := h.sent[len(h.sent)-1]
 		for _, id := range test.answering {
-			require.NoError(t, h.deliverMessage(id, messaging.KindLivenessAnswer, LivenessAnswer{Token: token, Host: introduction{ID: id}}))
+			require.NoError(t, h.deliverMessage(id, messaging.KindSplitAnswer, request))
 		}
-		for h.poller.polls[token] != nil {
+		for len(h.founder.foundings) > 0 {
 			require.True(t, h.scheduler.RunNext(time.Minute))
 		}
 		require.Equal(t, test.isFounded, len(h.listSiteDomains("b")) == 2, test.answering)

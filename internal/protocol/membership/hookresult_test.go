@@ -31,7 +31,7 @@ func TestHookReportIsEvidenceOnlyAgainstAVerifiedMemberThatIsSilent(t *testing.T
 			HookAnswers: map[epoch.HookAnswer]bool{{ID: peerID, MachineID: peer.MachineID}: !test.isUnverified},
 		}), 1))
 		if test.hasFailedStorage {
-			require.NoError(t, h.deliverMessage(peerID, messaging.KindStorageFailure, storageFailure{}))
+			require.NoError(t, h.deliverMessage(peerID, messaging.KindStorageFailure, struct{}{}))
 		}
 		var result HookResult
 		if !test.isExisting {

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/health"
 )
 
 // A joiner whose admission stalls tries its site's other domains. If all stall, it asks a
@@ -46,7 +47,7 @@ func (k *identityKeeper) selectDomain() *epoch.Epoch {
 // startStallTimer starts the timeout of a first admission under newest, unless it is running.
 func (a *admitter) startStallTimer(newest *epoch.Epoch) {
 	if a.attempted != createHeader(newest) {
-		a.attempted, a.stallAt = createHeader(newest), a.environment.Now()+a.getAdmissionRetryDelay()+quorumTimeout
+		a.attempted, a.stallAt = createHeader(newest), a.environment.Now()+a.getAdmissionRetryDelay()+health.QuorumTimeout
 	}
 }
 
@@ -72,7 +73,7 @@ func (a *admitter) abandonStalledAdmission() {
 func (a *admitter) requestDomain() {
 	if founder := a.selectFounder(a.domainRequestCount); founder != 0 {
 		request := domainRequest{Site: a.self.Site, IsDirect: true, StalledEpochs: a.identity.stalled}
-		a.sendAttempt([]hostid.Node{founder}, a.domainRequestCount > 0, messaging.KindDomainRequest, request)
+		a.health.SendAttempt([]hostid.Node{founder}, a.domainRequestCount > 0, messaging.KindDomainRequest, request)
 	}
 	a.domainRequestCount++
 }
@@ -91,10 +92,10 @@ func (a *admitter) selectFounder(index int) hostid.Node {
 		return 0
 	}
 	newest := domains[index/2%len(domains)]
-	if near := slices.IndexFunc(domains, a.hasMemberNeighbor); index%2 == 1 && near >= 0 {
+	if near := slices.IndexFunc(domains, a.health.HasMemberNeighbor); index%2 == 1 && near >= 0 {
 		newest = domains[near]
 	}
-	founders := slices.DeleteFunc(listActiveNodes(newest), a.isSuspected)
+	founders := slices.DeleteFunc(newest.ListActiveNodes(), a.health.IsSuspected)
 	if len(founders) == 0 {
 		return 0
 	}

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/health"
 )
 
 // leaveTimeout limits each wait of Leave.
@@ -25,11 +26,9 @@ var ErrLastHost = api.NewRefusal(api.OperationFailed, advice.CauseLastHost,
 type leaver struct {
 	*process
 	identity *identityKeeper
-	commands *commandChecker
-	reporter *reporter
+	member   *Membership
 	domains  *domainTable
 	freezer  *freezer
-	poller   *poller
 	exports  *exporter
 	waitList *waitList
 }
@@ -49,11 +48,11 @@ func (l *leaver) startLeave(drain Drain, done func(error)) {
 }
 
 func (l *leaver) checkLeave() error {
-	switch err := l.commands.checkCommand(); {
+	switch err := l.member.CheckCommand(); {
 	case err != nil || l.identity.hasLeft():
 		return err
 	case l.identity.getAdmittedID().IsZero():
-		return fmt.Errorf("the host owns nothing, so it is enough to stop the daemon (%s)", l.reporter.explainNotReady())
+		return fmt.Errorf("the host owns nothing, so it is enough to stop the daemon (%s)", l.member.ExplainNotReady())
 	case l.isLastHost():
 		return ErrLastHost
 	default:
@@ -75,12 +74,12 @@ func (l *leaver) pollBeforeLeave(drain Drain, done func(error)) {
 	findWithoutQuorum := func(answered paxos.NodeSet) int {
 		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
 	}
-	l.poller.startPoll(&LivenessPoll{
-		Targets: ListRecentVoters(epochs...), Timeout: quorumTimeout,
+	l.health.StartProbe(&health.Probe{
+		Targets: epoch.ListRecentVoters(epochs...), Timeout: health.QuorumTimeout, IsCommand: true,
 		IsSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
-		Done: func(answers LivenessAnswers) {
-			if index := findWithoutQuorum(answers.CollectNodes()); index >= 0 {
-				l.refuseLeave(errors.New(l.reporter.explainMissingQuorum(epochs[index])), done)
+		Done: func(answered paxos.NodeSet) {
+			if index := findWithoutQuorum(answered); index >= 0 {
+				l.refuseLeave(errors.New(l.member.ExplainMissingQuorum(epochs[index])), done)
 			} else {
 				l.awaitReplacement(drain, done)
 			}
@@ -156,7 +155,7 @@ func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 			l.refuseLeave(fmt.Errorf("no host replaced it as a voter of site %q within %s; check that other hosts are reachable, and retry",
 				voting[0].Site, leaveTimeout), done)
 		default:
-			l.refuseLeave(fmt.Errorf("its exports are pending: %s", l.reporter.explainMissingQuorum(l.identity.findOwnDomain())), done)
+			l.refuseLeave(fmt.Errorf("its exports are pending: %s", l.member.ExplainMissingQuorum(l.identity.findOwnDomain())), done)
 		}
 	})
 }
@@ -173,6 +172,6 @@ func (l *leaver) publishLeave(done func(error)) {
 		}
 		l.countEvent("leave_unconfirmed")
 		done(api.NewRefusal(api.OperationFailed, advice.CauseLeaveUnconfirmed, "the host has left, but its site has not recorded that within %s: %s",
-			leaveTimeout, l.reporter.explainMissingQuorum(l.replica.Epoch(l.identity.ID.Domain))))
+			leaveTimeout, l.member.ExplainMissingQuorum(l.replica.Epoch(l.identity.ID.Domain))))
 	})
 }

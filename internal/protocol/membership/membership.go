@@ -17,7 +17,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/query"
 )
 
 // Membership is one host's part in the membership protocol.
@@ -25,26 +24,19 @@ type Membership struct {
 	process
 	fenceHook FenceHook
 
-	identity   *identityKeeper
-	staleness  *staleDetector
-	admission  *admitter
-	exports    *exporter
-	unreported *unreportedAddresses
-	leaver     *leaver
-	health     *healthTracker
-	founder    *domainFounder
-	freezer    *freezer
-	poller     *poller
-	waitList   *waitList
-	commands   *commandChecker
-	reporter   *reporter
-	reclaimer  *reclaimer
-	domains    *domainTable
-	storage    *storageWatch
-	machineIDs *machineIDIndex
-	releases   *releaser
-
-	splitQueries *query.Client[splitPoll]
+	identity    *identityKeeper
+	staleness   *staleDetector
+	admission   *admitter
+	exports     *exporter
+	unreported  *unreportedAddresses
+	leaver      *leaver
+	unreachable *unreachableReporter
+	founder     *domainFounder
+	freezer     *freezer
+	waitList    *waitList
+	domains     *domainTable
+	machineIDs  *machineIDIndex
+	releases    *releaser
 }
 
 // Start begins to join, as self.
@@ -78,8 +70,8 @@ func (m *Membership) Subscribe(observer func()) {
 	m.identity.observers = append(m.identity.observers, observer)
 }
 
-// isRunning is false before Start and for a stale host, which neither votes nor answers.
-func (m *Membership) isRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
+// IsRunning is false before Start and for a stale host, which neither votes nor answers.
+func (m *Membership) IsRunning() bool { return m.self.Node != 0 && m.identity.StaleReason == "" }
 
 func (m *Membership) handleChange(change replica.Change) {
 	if !m.isRunning() || m.staleness.detectStaleRecords(change) {
@@ -95,8 +87,6 @@ func (m *Membership) handleChange(change replica.Change) {
 		m.handleClosures()
 	}
 	if change.Epoch != nil {
-		m.commands.recordRetired(change)
-		m.commands.recordInactive(change)
 		m.handleEpoch(change.Epoch.Domain, change.Delta)
 	}
 	m.domains.scheduleTakeovers(change.Changed)
@@ -118,12 +108,11 @@ func (m *Membership) handleEpoch(id hostid.Domain, delta *epoch.Delta) {
 		m.exports.restartExports()
 	}
 	m.domains.scheduleRounds(m.replica.Epoch(id), delta)
-	m.health.pruneSuspects()
+	m.unreachable.pruneSuspects()
 	m.waitList.scheduleWaiters()
 }
 
 func (m *Membership) handleConnected(peer messaging.Peer) {
-	m.domains.scheduleSplitPoll(peer.Node, true)
 	m.domains.scheduleVoterReplacements(peer.Site)
 }
 

@@ -212,15 +212,6 @@ type notice struct {
 	Origin     hostid.Node `cbor:"9,keyasint,omitempty"`
 }
 
-// splitReport says whether any voter of a remote domain answers.
-type splitReport struct {
-	Domain        hostid.Domain `cbor:"1,keyasint"`
-	IsUnreachable bool          `cbor:"2,keyasint,omitempty"`
-	// Silent lists, sorted, the active members of epoch PolledEpoch that have missed a poll without a quorum.
-	Silent      []hostid.Node `cbor:"3,keyasint,omitempty"`
-	PolledEpoch uint32        `cbor:"4,keyasint,omitempty"`
-}
-
 // domainRequest asks a member to found a domain for Site.
 type domainRequest struct {
 	Site string `cbor:"1,keyasint"`
@@ -237,30 +228,4 @@ func validateSite(site string) error {
 		return fmt.Errorf("a site of %d bytes exceeds the limit of %d", len(site), epoch.MaxFieldBytes)
 	}
 	return nil
-}
-
-// livenessRequest asks hosts whether they are running. Key 2 is that of an earlier release.
-type livenessRequest struct {
-	Token uint64 `cbor:"1,keyasint"`
-}
-
-// LivenessAnswer is the answer of one host to a LivenessPoll. Keys 3 to 6 are those of an earlier release.
-type LivenessAnswer struct {
-	Token uint64       `cbor:"1,keyasint"`
-	Host  introduction `cbor:"2,keyasint"`
-}
-
-func (a *LivenessAnswer) checkFields(from hostid.Node, _ uint32) error {
-	return a.Host.checkFields(from)
-}
-
-// unsyncedAnswer says only that the host runs, so it does not wait for the log.
-type unsyncedAnswer struct {
-	Token uint64    `cbor:"1,keyasint"`
-	ID    hostid.ID `cbor:"2,keyasint,omitzero"`
-}
-
-// storageFailure says that hosts are alive but cannot write to their disks. Without Nodes it means the sender.
-type storageFailure struct {
-	Nodes []hostid.Node `cbor:"1,keyasint,omitempty"`
 }

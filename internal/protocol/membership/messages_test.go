@@ -25,7 +25,7 @@ func TestMalformedMessageChangesNothing(t *testing.T) {
 		{"not a host of domain", messaging.KindWriteRequest, createExportRequest(foreignID, 110)},
 		{"requests the admission of", messaging.KindWriteRequest, admission},
 		{"not an identity of that node", messaging.KindAnswer, answer{Host: introduction{ID: localID}}},
-		{"describes host", messaging.KindLivenessAnswer, LivenessAnswer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
+		{"describes host", messaging.KindAnswer, answer{Host: introduction{peerID, epoch.Responder{Description: &epoch.Member{ID: localID}}}}},
 		{"checksum", messaging.KindProposal, proposal{Header: firstHeader, Value: codec.Encode(epoch.Delta{Domain: 1, Number: 2})}},
 		{"exceeds the limit", messaging.KindDomainRequest, domainRequest{Site: string(make([]byte, 1025))}},
 	} {
@@ -55,11 +55,11 @@ func FuzzMessage(f *testing.F) {
 		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
 		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, nil, []hostid.ID{foreignID}, false, true, 0},
 		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
-		messaging.KindSplitReport:          splitReport{Domain: 1, IsUnreachable: true},
+		messaging.KindSplitReport:          map[int]any{1: 1, 2: true, 6: []map[int]any{{1: 1, 4: 1}}},
 		messaging.KindAnswerBatch:          answerBatch{firstHeader, waveID{Ballot: ballot, Number: 1}, []encodedAnswer{{Node: peerID.Node, Body: relayed}}, true},
 		messaging.KindDomainRequest:        domainRequest{Site: "b"},
-		messaging.KindLivenessRequest:      livenessRequest{1},
-		messaging.KindLivenessAnswer:       LivenessAnswer{Host: host},
+		messaging.KindLivenessRequest:      map[int]any{1: 1},
+		messaging.KindLivenessAnswer:       map[int]any{1: 1, 2: host},
 		messaging.KindRelease:              release{1, 0},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))

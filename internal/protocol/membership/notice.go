@@ -17,9 +17,11 @@ import (
 const (
 	noticeRetryDelay     = time.Second
 	abandonedNoticeDelay = 15 * time.Second
-	// declarationTimeout is how long a host repeats evidence from an operator or
+	// ignoredRequestCount requests for a round under one epoch precede a poll without the voters.
+	ignoredRequestCount = 4
+	// DeclarationTimeout is how long a host repeats evidence from an operator or
 	// the fence hook. Evidence is never queued for longer.
-	declarationTimeout = 15 * time.Second
+	DeclarationTimeout = 15 * time.Second
 	// evidenceRetention is how long a voter holds evidence after the last notice of it.
 	evidenceRetention = 10 * time.Second
 )
@@ -30,11 +32,10 @@ var requestBackoff = backoff.Policy{Initial: noticeRetryDelay, Limit: maxRoundDe
 // notifier is the sender's state of the notices to one domain.
 type notifier struct {
 	domainScope
-	identity   *identityKeeper
-	scheduler  *scheduler
-	health     *healthTracker
-	split      *splitDetector
-	countRound *countRoundRequester
+	identity    *identityKeeper
+	scheduler   *scheduler
+	unreachable *unreachableReporter
+	countRound  *countRoundRequester
 
 	retry           *retry
 	descriptionTask *env.Task
@@ -114,11 +115,11 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 func (n *notifier) notifyVoters(message notice, attemptIndex int) {
 	newest := n.getNewestEpoch()
 	message.Header, message.NeedsRelay = createHeader(newest), n.replica.Supports(replica.FeatureUnicastRounds)
-	targets := listNodes(newest.Voters)
+	targets := newest.Voters.ListNodes()
 	if message.NeedsRelay {
 		targets = []hostid.Node{n.selectVoter(newest, attemptIndex)}
 	}
-	n.sendAttempt(targets, attemptIndex > 0, messaging.KindNotice, message)
+	n.health.SendAttempt(targets, attemptIndex > 0, messaging.KindNotice, message)
 }
 
 // requestRound asks the voters for a round, and postpones this host's next request.
@@ -135,8 +136,8 @@ func (n *notifier) relayNotice(from hostid.Node, message notice) {
 	if len(message.Evidence)+len(message.HookAnswers) > 0 || message.HasRebooted || newest.IsGapVoter(from) {
 		n.sendToOtherVoters(messaging.KindNotice, message)
 	} else if !n.scheduler.isRequested || n.scheduler.pollCount > 0 {
-		earlier := slices.DeleteFunc(listNodes(newest.Voters[:newest.Voters.Index(n.self.Node)]), n.isSuspected)
-		n.sendAttempt(earlier[:min(len(earlier), epoch.MinVoterCount)], false, messaging.KindNotice, message)
+		earlier := slices.DeleteFunc(newest.Voters[:newest.Voters.Index(n.self.Node)].ListNodes(), n.health.IsSuspected)
+		n.health.SendAttempt(earlier[:min(len(earlier), epoch.MinVoterCount)], false, messaging.KindNotice, message)
 	}
 }
 
@@ -170,12 +171,12 @@ func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
 }
 
 func (n *notifier) reportUnreachable() {
-	for node := range n.health.suspects {
-		if n.health.isSuspected(node) && n.health.shouldReport(n.getNewestEpoch(), node) {
+	for node := range n.unreachable.suspects {
+		if n.health.IsSuspected(node) && n.unreachable.shouldReport(n.getNewestEpoch(), node) {
 			n.countEvent("unreachable_reported")
 			n.requestRound()
 			if n.requestCount >= ignoredRequestCount && n.id == n.identity.ID.Domain && !n.isVoter() {
-				n.split.pollMembersWithoutVoters()
+				n.health.PollMembersWithoutVoters(n.getNewestEpoch())
 			}
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/health"
 )
 
 // process is the daemon as every component sees it. It holds no protocol state.
@@ -18,12 +19,11 @@ type process struct {
 	replica     *replica.Replica
 	self        messaging.Peer
 	replies     *replyQueue
+	health      *health.Monitor
 	// maxVoterCount replaces epoch.MaxVoterCount if it is not zero.
 	maxVoterCount int
 	// isRunning gates every message handler and every task.
-	isRunning func() bool
-	// isSuspected reports whether this host has failed to dial a member.
-	isSuspected     func(hostid.Node) bool
+	isRunning       func() bool
 	getProposedPlan func(hostid.Domain) *block.Plan
 	// changeCounts may be nil.
 	changeCounts ChangeCounts
@@ -73,21 +73,12 @@ func (p *process) storeFirstEpoch(first *epoch.Epoch) error {
 // getLayout returns the division of the sites into hubs and spokes.
 func (p *process) getLayout() *hubs.Layout { return hubs.ComputeLayout(p.replica.Epochs()) }
 
-func (p *process) hasMemberNeighbor(newest *epoch.Epoch) bool {
-	for _, peer := range p.network.Neighbors() {
-		if len(newest.ListNodeMembers(peer.Node)) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // listActiveNeighbors returns the active members, of any domain, that have a link to this host.
 func (p *process) listActiveNeighbors() []hostid.ID {
 	var ids []hostid.ID
 	for _, peer := range p.network.Neighbors() {
 		for _, newest := range p.replica.Epochs() {
-			if member := findActiveMember(newest, peer.Node); member != nil {
+			if member := newest.FindActiveMember(peer.Node); member != nil {
 				ids = append(ids, member.ID)
 			}
 		}

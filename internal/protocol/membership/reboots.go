@@ -1,9 +1,6 @@
 package membership
 
 import (
-	"strings"
-
-	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
@@ -66,18 +63,4 @@ func (v *voter) isNeededForGap(held storedWrite) bool {
 	newest, exports := v.getNewestEpoch(), held.Write.Exports
 	return newest.HasGapAt(held.Header.Epoch) && newest.IsGapVoter(v.self.Node) &&
 		(len(exports) == 0 || (!newest.IsRetired(exports[0].Author) && exports.Validate(v.replica.Plan().Size()) == nil))
-}
-
-// explainGap names the voters that can close the oldest gap of newest.
-func (r *reporter) explainGap(newest *epoch.Epoch) string {
-	var names []string
-	for _, voter := range newest.Gaps[len(newest.Gaps)-1].SilentVoters {
-		name := voter.String()
-		if own := r.replica.Epoch(voter.Domain); own != nil && own.FindMember(voter) != nil {
-			name = own.FindMember(voter).String()
-		}
-		names = append(names, name)
-	}
-	return advice.CauseVoterRebooted.Explainf("site %q cannot reclaim hosts that have not answered since a voter has rebooted, possibly from an old disk, "+
-		"because only these silent voters can show what it had stored: %s", newest.Site, strings.Join(names, ", "))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -20,13 +20,13 @@ func TestReportsNameWhatIsMissing(t *testing.T) {
 	cluster.RunFor(20 * time.Second)
 
 	report := remote.Reclaim(false, dead).Wait().Result[0]
-	require.Equal(t, membership.NeedsEvidence, report.Missing)
+	require.Equal(t, reclaim.NeedsEvidence, report.Missing)
 	require.Positive(t, report.OwnedCount)
-	require.Contains(t, remote.Node.Membership.ListUnreachableHosts(), report)
+	require.Contains(t, remote.Node.Reclaimer.ListUnreachableHosts(), report)
 
 	cluster.IsolateSite("b")
 	report = remote.Reclaim(true, dead).Wait().Result[0]
-	require.Equal(t, membership.NeedsQuorum, report.Missing)
+	require.Equal(t, reclaim.NeedsQuorum, report.Missing)
 	require.True(t, report.IsRefused)
 	cluster.Heal()
 	cluster.RunFor(time.Minute)
@@ -34,14 +34,14 @@ func TestReportsNameWhatIsMissing(t *testing.T) {
 
 	report = remote.Reclaim(true, dead).Wait().Result[0]
 	require.False(t, report.IsRefused)
-	require.Equal(t, membership.NeedsBlockers, report.Missing)
+	require.Equal(t, reclaim.NeedsBlockers, report.Missing)
 	require.Len(t, report.Blockers, 1)
 	require.Equal(t, blocker.ID(), report.Blockers[0].ID)
 
 	blocker.Resume()
 	cluster.RequireWithin(10*time.Second, cluster.ExplainStrandedSpace)
 	require.Equal(t, "retired", remote.Reclaim(true, dead).Wait().Result[0].State)
-	require.Empty(t, remote.Node.Membership.ListUnreachableHosts())
+	require.Empty(t, remote.Node.Reclaimer.ListUnreachableHosts())
 }
 
 func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
@@ -63,9 +63,9 @@ func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
 
 func TestReclaimResolvesNames(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7)
-	runReclaim := func(targets ...string) (reports []membership.HostReport, err error) {
+	runReclaim := func(targets ...string) (reports []reclaim.HostReport, err error) {
 		isDone := false
-		sites[0][0].Node.Membership.Reclaim(targets, true, func(result []membership.HostReport, cause error) {
+		sites[0][0].Node.Reclaimer.Reclaim(targets, true, func(result []reclaim.HostReport, cause error) {
 			reports, err, isDone = result, cause, true
 		})
 		require.True(t, cluster.RunUntil(time.Minute, func() bool { return isDone }))
@@ -108,14 +108,14 @@ func TestEveryHostReportsUnreachableSite(t *testing.T) {
 	for _, duration := range []time.Duration{30 * time.Second, 5 * time.Minute} {
 		cluster.RunFor(duration)
 		for _, host := range sites[0] {
-			reports := host.Node.Membership.ListUnreachableHosts()
+			reports := host.Node.Reclaimer.ListUnreachableHosts()
 			require.Len(t, reports, 4)
-			require.Equal(t, membership.NeedsQuorum, reports[0].Missing)
+			require.Equal(t, reclaim.NeedsQuorum, reports[0].Missing)
 		}
 	}
 	cluster.Heal()
 	cluster.RunFor(20 * time.Second)
 	for _, host := range sites[0] {
-		require.Empty(t, host.Node.Membership.ListUnreachableHosts())
+		require.Empty(t, host.Node.Reclaimer.ListUnreachableHosts())
 	}
 }

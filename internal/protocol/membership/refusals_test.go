@@ -102,7 +102,7 @@ func TestHostThatAnswersACheckIsNotUnreachable(t *testing.T) {
 		require.NoError(t, observer.CheckFleet().Wait().Err)
 		// The dials from before the heal time out.
 		cluster.RunFor(3 * time.Second)
-		require.Empty(t, observer.Node.Membership.ListUnreachableHosts(), "seed %d", seed)
-		require.Empty(t, observer.Node.Membership.ListMissingQuorums(), "seed %d", seed)
+		require.Empty(t, observer.Node.Reclaimer.ListUnreachableHosts(), "seed %d", seed)
+		require.Empty(t, observer.Node.Reclaimer.ListMissingQuorums(), "seed %d", seed)
 	}
 }

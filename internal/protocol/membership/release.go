@@ -33,7 +33,7 @@ func (m *Membership) ReleaseTakeoverDomain() {
 
 func (r *releaser) sendRelease(newest *epoch.Epoch) {
 	r.countEvent("release_sent")
-	r.network.Multicast(messaging.Fleet, listNodes(newest.Voters), messaging.KindRelease, release{newest.Domain, r.replica.Closures().Count()})
+	r.network.Multicast(messaging.Fleet, newest.Voters.ListNodes(), messaging.KindRelease, release{newest.Domain, r.replica.Closures().Count()})
 }
 
 func (r *releaser) handleRelease(_ hostid.Node, message *release) error {

@@ -16,7 +16,6 @@ type responder struct {
 	domainScope
 	identity   *identityKeeper
 	voter      *voter
-	health     *healthTracker
 	scheduler  *scheduler
 	unreported *unreportedAddresses
 
@@ -35,7 +34,7 @@ func (r *responder) buildAnswer(message *poll) (reply answer, needsRing bool) {
 	reply = answer{Header: message.Header, Ballot: message.Ballot, Host: r.identity.introduceSelf(newest), Writes: r.voter.writes, Abandoned: slices.Clone(r.identity.Abandoned)}
 	reply.Writes = slices.Concat(reply.Writes, r.listReportedExports(newest))
 	reply.ExportTokens, reply.HasExportTokens = r.identity.exports.listPendingTokens(), true
-	reply.Suspects, reply.BootToken = r.health.listSuspects(newest), r.identity.BootToken
+	reply.Suspects, reply.BootToken = r.health.ListSuspects(newest), r.identity.BootToken
 	reply.ChangeCounts = r.collectUnrecordedCounts(newest)
 	if r.isVoter() {
 		reply.Vote = new(r.voter.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Prepare(message.Ballot) }))

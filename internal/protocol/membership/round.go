@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/health"
 )
 
 const (
@@ -52,8 +53,8 @@ type round struct {
 	completesTakeover bool
 	// latency is the time from startedAt to the latest answer.
 	startedAt, latency time.Duration
-	// unsyncedAnswers holds the identity with which each host has answered askDeclaredHosts.
-	unsyncedAnswers map[hostid.Node]hostid.ID
+	// declared asks the targets of the evidence in a way that does not depend on their disks.
+	declared *health.Probe
 }
 
 // coordinator runs the rounds of one domain that this host starts.
@@ -61,8 +62,6 @@ type coordinator struct {
 	domainScope
 	scheduler *scheduler
 	voter     *voter
-	storage   *storageWatch
-	split     *splitDetector
 
 	// round is the current round, or nil.
 	round *round
@@ -78,7 +77,7 @@ func (c *coordinator) startRound() {
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
 	r.exports.pendingTokens, r.result.BootTokens = make(map[hostid.ID][]uint64), make(map[hostid.Node]uint64)
-	r.result.ChangeCounts, r.unsyncedAnswers = make(map[hostid.Node]uint64), make(map[hostid.Node]hostid.ID)
+	r.result.ChangeCounts = make(map[hostid.Node]uint64)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
 	r.heartbeat.Reschedule(heartbeatInterval)
 	c.round, r.result.HookAnswers = r, c.scheduler.copyHookAnswers()
@@ -103,11 +102,12 @@ func (c *coordinator) startRound() {
 	}
 	if c.replica.Supports(replica.FeatureUnicastRounds) {
 		r.waveNumber = 1
-		c.sendAttempt(listPolledVoters(polled), false, messaging.KindPoll, r.createDirectPoll())
+		c.health.SendAttempt(listPolledVoters(polled), false, messaging.KindPoll, r.createDirectPoll())
 	} else {
 		c.network.Broadcast(messaging.Fleet, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot})
 	}
-	r.askDeclaredHosts()
+	r.declared = c.health.OpenProbe(r.listDeclaredHosts())
+	r.declared.AskDeclaredHosts()
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -115,6 +115,7 @@ func (c *coordinator) stopRound() {
 	if c.round != nil {
 		c.round.timeout.Cancel()
 		c.round.heartbeat.Cancel()
+		c.round.declared.Close()
 		c.round = nil
 	}
 }
@@ -207,7 +208,7 @@ func (r *round) repeatPoll() {
 		r.waveNumber = min(r.waveNumber+1, maxWaveCount)
 	}
 	r.repeatRequest(targets, messaging.KindPoll, r.createDirectPoll())
-	r.askDeclaredHosts()
+	r.declared.AskDeclaredHosts()
 }
 
 func (r *round) createDirectPoll() poll {
@@ -216,7 +217,7 @@ func (r *round) createDirectPoll() poll {
 
 func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body any) {
 	r.isRepeated = true
-	r.coordinator.sendAttempt(targets, true, kind, body)
+	r.coordinator.health.SendAttempt(targets, true, kind, body)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -231,10 +232,12 @@ func (r *round) handleTimeout() {
 		r.finishPoll()
 	case !r.isRepeated:
 		r.coordinator.countEvent("proposal_repeated")
-		r.repeatRequest(listNodes(r.polled.Voters), messaging.KindProposal, r.proposal)
+		r.repeatRequest(r.polled.Voters.ListNodes(), messaging.KindProposal, r.proposal)
 	default:
 		r.coordinator.countEvent("round_without_quorum")
-		r.publishSilentMembers()
+		if r.proposal == nil && r.coordinator.scheduler.pollCount >= stalledPollCount {
+			r.coordinator.health.PublishSilentMembers(r.polled, r.answered)
+		}
 		r.heartbeat.Cancel()
 		r.coordinator.scheduler.scheduleRound()
 		r.awaitQuorum()
@@ -256,12 +259,12 @@ func (r *round) sendProposal() {
 	r.completesTakeover = r.coordinator.scheduler.releases.isTakeoverComplete(r.polled)
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
 	silent := func(node hostid.Node) bool { return !r.answered[node] }
-	r.coordinator.sendAttempt(slices.DeleteFunc(listNodes(r.polled.Voters), silent), false, messaging.KindProposal, r.proposal)
+	r.coordinator.health.SendAttempt(slices.DeleteFunc(r.polled.Voters.ListNodes(), silent), false, messaging.KindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
 func (r *round) sendHeartbeat() {
-	r.coordinator.sendAttempt(listNodes(r.polled.Voters), false, messaging.KindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
+	r.coordinator.health.SendAttempt(r.polled.Voters.ListNodes(), false, messaging.KindHeartbeat, heartbeat{createHeader(r.polled), r.proposer.Ballot()})
 	r.heartbeat.Reschedule(heartbeatInterval)
 }
 
@@ -272,14 +275,16 @@ func (r *round) awaitQuorum() {
 	if !isFailed() || c.scheduler.pollCount < stalledPollCount {
 		return
 	}
-	c.split.startSplitPoll(listPolledVoters(r.polled), r.polled.IsPollQuorum, func(answered paxos.NodeSet) {
+	probe := &health.Probe{Targets: epoch.ListRecentVoters(r.polled), Timeout: health.QuorumTimeout, IsSufficient: r.polled.IsPollQuorum}
+	probe.Done = func(answered paxos.NodeSet) {
 		if !r.polled.IsPollQuorum(answered) {
 			r.awaitQuorum()
 		} else if isFailed() {
 			c.countEvent("quorum_returned")
 			c.scheduler.resumeRounds()
 		}
-	})
+	}
+	c.health.StartProbe(probe)
 }
 
 func (r *round) handleRejection(promised paxos.Ballot) {
@@ -287,14 +292,6 @@ func (r *round) handleRejection(promised paxos.Ballot) {
 	r.coordinator.stopRound()
 	r.coordinator.scheduler.recordBallot(promised)
 	r.coordinator.scheduler.resumeRounds()
-}
-
-func listNodes(ids []hostid.ID) []hostid.Node {
-	nodes := make([]hostid.Node, len(ids))
-	for index, id := range ids {
-		nodes[index] = id.Node
-	}
-	return nodes
 }
 
 // continueRound returns the round that a reply belongs to, or nil. A late reply
@@ -367,7 +364,7 @@ func (c *coordinator) handleAcceptance(from hostid.Node, message *acceptance) er
 func (c *coordinator) logDecision(polled, next *epoch.Epoch) {
 	c.countEvent("epoch_decided")
 	for _, previous := range polled.Members {
-		state := stateRetired
+		state := "retired"
 		if member := next.FindMember(previous.ID); member != nil {
 			state = member.State.String()
 		}

@@ -12,7 +12,7 @@ import (
 
 func checkUnreachableCounts(cluster *simulator.Cluster, expected int) error {
 	for _, host := range cluster.FilterHosts((*simulator.Host).IsRunning) {
-		if count := len(host.Node.Membership.ListUnreachableHosts()); count != expected {
+		if count := len(host.Node.Reclaimer.ListUnreachableHosts()); count != expected {
 			return fmt.Errorf("%s lists %d unreachable hosts, expected %d", host, count, expected)
 		}
 	}

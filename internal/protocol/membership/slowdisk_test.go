@@ -1,39 +1,36 @@
 package membership_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/testing/simulator"
 )
 
-func TestRoundDuringABurstOnSlowDisksRefusesNoStart(t *testing.T) {
-	for seed := range uint64(60) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/23"}, 4)
-			for index := range int(cluster.Block.Size()) - 3 {
-				require.NoError(t, cluster.Hosts[index%len(cluster.Hosts)].AllocateNext().Wait().Err)
-			}
-			cluster.RunFor(refilltest.SettleTime)
-			for _, host := range cluster.Hosts[1:] {
-				for _, id := range host.ListContainers()[:60] {
-					host.Release(id).Wait()
-				}
-			}
-			cluster.RunFor(refilltest.SettleTime)
-			for _, host := range cluster.Hosts {
-				host.Disk.SyncLatency = 350 * time.Millisecond
-			}
-			requester := cluster.Hosts[1]
-			cluster.AfterFunc(time.Duration(seed)*50*time.Millisecond, func() {
-				requester.RunOnLoop("request", requester.Node.Membership.RequestRound)
-			})
-			cluster.RunFor(2 * time.Second)
-			require.Equal(t, 80, cluster.Hosts[0].AllocateMany(80))
-		})
+// An order for space is such a frame. Each sync that it waits for can cost a start its deadline.
+func TestSyncsOfARoundDelayNoOtherFrame(t *testing.T) {
+	const syncLatency, unusedKind = 350 * time.Millisecond, messaging.Kind(0xfe)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	cluster.RunFor(time.Minute)
+	for _, host := range sites[0] {
+		host.Disk.SyncLatency = syncLatency
 	}
+	voters, number, receivedCount := listVoters(cluster, sites[0][0]), getEpoch(sites[0][0]).Number, 0
+	sender, receiver := voters[1], voters[2]
+	messaging.Register(receiver.Node.Network, unusedKind, func(_ hostid.Node, _ *int) error {
+		receivedCount++
+		return nil
+	})
+	sender.RunOnLoop("request", sender.Node.Membership.RequestRound)
+	startedAt := cluster.Now()
+	for sentCount := 1; getEpoch(sender).Number == number; sentCount++ {
+		sender.RunOnLoop("send", func() { sender.Node.Network.Send(receiver.ID().Node, unusedKind, 0) })
+		cluster.RunFor(10 * time.Millisecond)
+		require.Equal(t, sentCount, receivedCount, "after %s", cluster.Now()-startedAt)
+	}
+	require.Greater(t, cluster.Now()-startedAt, 2*syncLatency, "the answer and the acceptance each wait for a sync")
 }

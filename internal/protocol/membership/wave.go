@@ -183,9 +183,9 @@ func (r *round) selectRepeatTargets() (targets []hostid.Node, isComplete bool) {
 
 // listPolledVoters returns, sorted, the hosts that answer a poll of polled directly, with their rings.
 func listPolledVoters(polled *epoch.Epoch) []hostid.Node {
-	nodes := ListRecentVoters(polled)
+	nodes := epoch.ListRecentVoters(polled)
 	for _, gap := range polled.Gaps {
-		nodes = append(nodes, listNodes(gap.SilentVoters)...)
+		nodes = append(nodes, gap.SilentVoters.ListNodes()...)
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)

@@ -41,6 +41,6 @@ func (w *pendingWrite) isForOtherEpoch(newest *epoch.Epoch) bool {
 func (k *identityKeeper) sendWrites(relay hostid.Node, newest *epoch.Epoch, isRepeat bool, writes ...quorumWrite) {
 	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
 		request := writeRequest{Header: createHeader(newest), Sender: k.ID, Writes: batch, NeedsRelay: true}
-		k.sendAttempt([]hostid.Node{relay}, isRepeat, messaging.KindWriteRequest, request)
+		k.health.SendAttempt([]hostid.Node{relay}, isRepeat, messaging.KindWriteRequest, request)
 	}
 }

@@ -31,6 +31,7 @@ import (
 	"ringlet/internal/protocol/overlay"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/planning"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/protocol/recovery"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/refill/transfer"
@@ -98,6 +99,7 @@ type Node struct {
 	Verifier   *verification.Verifier
 	Founder    *bootstrap.Founder
 	Membership *membership.Membership
+	Reclaimer  *reclaim.Reclaimer
 	Recovery   *recovery.Recovery
 	Ownership  *ownership.Ownership
 	Planner    *planning.Planner
@@ -136,13 +138,14 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
+	n.Reclaimer = reclaim.New(environment, n.Replica, n.Membership)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, changecount.Host{
 		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog,
 		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound,
 	})
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
 	n.Membership.SetChangeCounts(n.ChangeCounts)
-	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Membership.ListMissingQuorums()[n.config.Site] != "" })
+	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Reclaimer.ListMissingQuorums()[n.config.Site] != "" })
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,

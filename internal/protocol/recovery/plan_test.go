@@ -137,7 +137,7 @@ func TestEmptyDecidingSiteWithoutAQuorumIsReportedAndRecovered(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.True(t, joiner.IsServing())
 
-	require.Regexp(t, "ringlet recover.*the address plan cannot change", joiner.Node.Membership.ListMissingQuorums()["a"])
+	require.Regexp(t, "ringlet recover.*the address plan cannot change", joiner.Node.Reclaimer.ListMissingQuorums()["a"])
 	check := joiner.CheckFleet().Wait().Result
 	require.True(t, check.HasFindings && check.IsPlanBlocked)
 	require.Equal(t, []string{"a"}, check.SitesWithoutQuorum)

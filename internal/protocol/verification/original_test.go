@@ -14,7 +14,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/overlap"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -340,7 +340,7 @@ func TestReleasedInheritedAddressStaysProtectedWhileItIsConfigured(t *testing.T)
 	require.ErrorContains(t, peer.ReclaimSkippingSilent(previousID).Wait().Err, "an address that an interface has")
 
 	// The fence hook's evidence passes no guard either.
-	peer.Node.Membership.Reclaim([]string{previousID.String()}, true, func(_ []membership.HostReport, err error) { assert.NoError(t, err) })
+	peer.Node.Reclaimer.Reclaim([]string{previousID.String()}, true, func(_ []reclaim.HostReport, err error) { assert.NoError(t, err) })
 	getOwner := func() hostid.ID { return peer.Node.Replica.Ring().Lookup(offset).Owner }
 	require.True(t, cluster.RunUntil(time.Minute, func() bool { return getOwner() != previousID }))
 	require.Equal(t, successor.ID(), getOwner())

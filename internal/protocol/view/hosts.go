@@ -9,8 +9,8 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/reclaim"
 )
 
 // DescribeHost returns what the member tables say about id.
@@ -34,7 +34,7 @@ func describeMember(state *replica.Replica, id hostid.ID) api.Member {
 // ListMembers returns the members of all domains.
 func ListMembers(host *node.Node) api.MemberList {
 	state, isUnreachable := host.Replica, map[hostid.ID]bool{}
-	for _, report := range host.Membership.ListUnreachableHosts() {
+	for _, report := range host.Reclaimer.ListUnreachableHosts() {
 		isUnreachable[report.ID] = true
 	}
 	members := []api.Member{}
@@ -55,7 +55,7 @@ func CompareHosts(left, right api.Host) int {
 }
 
 // ConvertHostReports converts the reports of package membership.
-func ConvertHostReports(reports []membership.HostReport) []api.HostReport {
+func ConvertHostReports(reports []reclaim.HostReport) []api.HostReport {
 	converted := make([]api.HostReport, len(reports))
 	for index, report := range reports {
 		host := api.Host{ID: report.ID.String(), Name: report.Name, Site: report.Site}

@@ -8,8 +8,8 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/reclaim"
 )
 
 // BuildStatus returns the fields of api.Status that the node determines.
@@ -35,7 +35,7 @@ func BuildStatus(host *node.Node) api.Status {
 
 // BuildOverview extends status with the node's knowledge of the fleet.
 func BuildOverview(host *node.Node, status api.Status) api.Overview {
-	unreachable := host.Membership.ListUnreachableHosts()
+	unreachable := host.Reclaimer.ListUnreachableHosts()
 	overview := api.Overview{
 		Status: status, Sites: summarizeSites(host, unreachable), UnreachableHosts: ConvertHostReports(unreachable),
 		PeerProblems: []api.PeerProblem{}, Conflicts: []api.Conflict{}, Notices: []string{},
@@ -54,7 +54,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	for _, record := range host.Membership.PendingExports() {
 		overview.PendingExportCount += record.Count()
 	}
-	overview.Notices = append(overview.Notices, host.Membership.ListNotices()...)
+	overview.Notices = append(overview.Notices, host.Reclaimer.ListNotices()...)
 	for _, problem := range host.Overlay.ListProblems() {
 		overview.PeerProblems = append(overview.PeerProblems, api.PeerProblem{Endpoint: problem.Endpoint, Message: problem.Message, IsRefusal: problem.IsRefusal})
 	}
@@ -75,7 +75,7 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	return overview
 }
 
-func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.Site {
+func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Site {
 	byName := map[string]*api.Site{}
 	getSite := func(name string) *api.Site {
 		if byName[name] == nil {
@@ -90,7 +90,7 @@ func summarizeSites(host *node.Node, unreachable []membership.HostReport) []api.
 			getSite(newest.Site).IsFreeUnknown = true
 		}
 	}
-	for name, explanation := range host.Membership.ListMissingQuorums() {
+	for name, explanation := range host.Reclaimer.ListMissingQuorums() {
 		getSite(name).QuorumError = explanation
 	}
 	for _, report := range unreachable {

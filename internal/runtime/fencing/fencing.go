@@ -65,7 +65,7 @@ const errorRetention = 3 * time.Minute
 
 // AddReport adds the result of the last run to overview.
 func (r *Runner) AddReport(overview *api.Overview) {
-	overview.FenceHook.VoidCount = len(r.node.Membership.ListVoidMembers())
+	overview.FenceHook.VoidCount = len(r.node.Reclaimer.ListVoidMembers())
 	if r.lastErr != nil && r.environment.Now()-r.lastRunAt < errorRetention {
 		overview.FenceHook.Error = r.lastErr.Error()
 		overview.Notices = append(overview.Notices, fmt.Sprintf("the last run of the fence hook %s failed: %v", r.hook.Path, r.lastErr))

@@ -206,7 +206,7 @@ func (h *Host) completeConfig() node.Config {
 }
 
 func (h *Host) finishEvent() {
-	h.Node.Membership.SetStorageFailed(h.Disk.Err() != nil)
+	h.Node.Membership.GetHealth().SetStorageFailed(h.Disk.Err() != nil)
 	if h.isRolledBack || h.countAllocatorEntries() != h.checkedAppendCount {
 		h.checkAllocator()
 	}

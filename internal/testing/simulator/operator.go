@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/protocol/bootstrap"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 )
 
 // fenceHookLatency is the run time of the simulated fence hook.
@@ -72,22 +73,22 @@ func (h *Host) Leave() *Call[struct{}] {
 }
 
 // Reclaim runs `ringlet reclaim`, with --destroyed if isDestroyed.
-func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]membership.HostReport] {
+func (h *Host) Reclaim(isDestroyed bool, targets ...hostid.ID) *Call[[]reclaim.HostReport] {
 	return h.reclaimHosts(h.cluster.formatValue(targets), api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: isDestroyed})
 }
 
 // ReclaimSkippingSilent runs `ringlet reclaim --destroyed --skip-silent`.
-func (h *Host) ReclaimSkippingSilent(targets ...hostid.ID) *Call[[]membership.HostReport] {
+func (h *Host) ReclaimSkippingSilent(targets ...hostid.ID) *Call[[]reclaim.HostReport] {
 	return h.reclaimHosts(h.cluster.formatValue(targets), api.ReclaimRequest{Hosts: formatIDs(targets), IsDestroyed: true, SkipsSilent: true})
 }
 
 // ReclaimName runs `ringlet reclaim NAME --destroyed`.
-func (h *Host) ReclaimName(name string) *Call[[]membership.HostReport] {
+func (h *Host) ReclaimName(name string) *Call[[]reclaim.HostReport] {
 	return h.reclaimHosts(name, api.ReclaimRequest{Hosts: []string{name}, IsDestroyed: true})
 }
 
-func (h *Host) reclaimHosts(description string, request api.ReclaimRequest) *Call[[]membership.HostReport] {
-	return startCall(h, fmt.Sprintf("reclaim %s, destroyed %t", description, request.IsDestroyed), func(call *Call[[]membership.HostReport]) {
+func (h *Host) reclaimHosts(description string, request api.ReclaimRequest) *Call[[]reclaim.HostReport] {
+	return startCall(h, fmt.Sprintf("reclaim %s, destroyed %t", description, request.IsDestroyed), func(call *Call[[]reclaim.HostReport]) {
 		h.Commands.ReclaimHosts(request, func(result command.ReclaimResult, err error) {
 			call.sendDurableReply(result.Reports, err)
 		})

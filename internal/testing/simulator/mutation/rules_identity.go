@@ -55,7 +55,7 @@ var identityMutations = []Mutation{
 	removeTestedRule("return-lost-address", Test{"internal/testing/simulator/scenario", "TestRetiredIdentityReturnsNoLostAddress"},
 		returnEarly("core/allocator/query.go", "CheckOwned(allocation Allocation) error", "nil")),
 	removeTestedRule("name-is-evidence", Test{"internal/protocol/membership", "TestRepeatedReclaimByName"},
-		returnEarly("protocol/membership/names.go", "CheckIdentities(targets []string) error", "nil")),
+		returnEarly("protocol/reclaim/names.go", "CheckIdentities(targets []string) error", "nil")),
 	removeTestedRule("original-forgets-its-allocations", verificationTests,
 		returnEarly("core/allocator/allocate.go", "InheritAllocation(inherited Allocation)", "")),
 	removeTestedRule("takeover-ignores-holders", Test{"internal/protocol/verification", "TestInheritedAddressesGoToASilentOriginal"},

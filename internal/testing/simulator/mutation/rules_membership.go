@@ -7,8 +7,8 @@ var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation
 // membershipMutations remove the rules for failed disks, evidence, restarts and empty sites.
 var membershipMutations = []Mutation{
 	removeRule("failed-disk-is-silence",
-		returnEarly("protocol/membership/poller.go", "askWithoutLog(run *LivenessPoll)", ""),
-		returnEarly("protocol/membership/storagewatch.go", "announceFailure()", "")),
+		returnEarly("protocol/health/probe.go", "AskDeclaredHosts()", ""),
+		returnEarly("protocol/health/storage.go", "announceFailure()", "")),
 	removeRule("shared-machine-id-is-evidence",
 		returnEarly("protocol/membership/machineids.go", "isIdentifiable(member *epoch.Member) bool", `member.Name != ""`)),
 	removeTestedRule("shared-machine-id-is-forgotten", Test{"internal/core/epoch", "TestRecordedMachineID"},

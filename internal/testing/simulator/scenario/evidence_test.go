@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -25,10 +25,10 @@ func TestHostWithAFailedDiskIsNotReclaimed(t *testing.T) {
 				late := s.getReport(b[0], true, id)
 				s.RunFor(time.Minute)
 				s.True(early.IsRefused && late.IsRefused)
-				s.Equal(membership.NeedsStorage, late.Missing)
-				s.Contains(b[1].Node.Membership.ListUnreachableHosts()[0].Explanation, "storage failed")
-				s.Empty(failed.Node.Membership.ListUnreachableHosts())
-				s.Empty(failed.Node.Membership.ListMissingQuorums())
+				s.Equal(reclaim.NeedsStorage, late.Missing)
+				s.Contains(b[1].Node.Reclaimer.ListUnreachableHosts()[0].Explanation, "storage failed")
+				s.Empty(failed.Node.Reclaimer.ListUnreachableHosts())
+				s.Empty(failed.Node.Reclaimer.ListMissingQuorums())
 
 				// Once the machine is really gone, the evidence counts.
 				failed.Destroy()
@@ -50,7 +50,7 @@ func TestSharedMachineIDIsNoEvidence(t *testing.T) {
 		destroyed := s.AddHost("a")
 		destroyed.Config.MachineID = stopped.Config.MachineID
 		s.RunFor(settleTime)
-		s.Contains(a[0].Node.Membership.ListNotices()[0], stopped.String())
+		s.Contains(a[0].Node.Reclaimer.ListNotices()[0], stopped.String())
 		stopped.Crash()
 		s.ReportedMachineIDs[destroyed.Config.MachineID] = true
 		s.declareDestroyed(a[0], simulator.DestroyHosts(destroyed)...)
@@ -74,7 +74,7 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		lost := simulator.DestroyHosts(s.FindHost(voters[0].Node), s.FindHost(voters[1].Node))
 		s.RunFor(promisedTimeout)
 		survivors := s.FilterHosts((*host).IsRunning)
-		missing := survivors[0].Node.Membership.ListMissingQuorums()
+		missing := survivors[0].Node.Reclaimer.ListMissingQuorums()
 		s.SetSeeds(survivors...)
 		joiner := s.AddHost("b")
 		if !s.RunUntil(promisedTimeout, joiner.IsServing) {
@@ -82,7 +82,7 @@ func TestHostJoinsASiteWithoutMembersOrVoters(t *testing.T) {
 		}
 		s.Contains(missing, "b")
 		s.RunFor(settleTime)
-		s.Empty(joiner.Node.Membership.ListMissingQuorums())
+		s.Empty(joiner.Node.Reclaimer.ListMissingQuorums())
 		s.declareDestroyed(joiner, lost...)
 		s.True(s.WaitForQuiescence(5 * time.Minute))
 		s.NoError(s.FindHost(voters[2].Node).Leave().Wait().Err)

@@ -7,13 +7,13 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 )
 
 func (d *transferDriver) requireBlocker(operator, target, expected *host) {
 	report := d.getReport(operator, false, target.ID())
-	d.Equal(membership.NeedsBlockers, report.Missing)
+	d.Equal(reclaim.NeedsBlockers, report.Missing)
 	d.Len(report.Blockers, 1)
 	d.Equal(expected.ID(), report.Blockers[0].ID)
 }

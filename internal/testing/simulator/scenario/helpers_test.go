@@ -10,7 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -70,7 +70,7 @@ func (s *script) declareDestroyed(operator *host, ids ...hostid.ID) {
 	}
 }
 
-func (s *script) getReport(operator *host, isDestroyed bool, id hostid.ID) membership.HostReport {
+func (s *script) getReport(operator *host, isDestroyed bool, id hostid.ID) reclaim.HostReport {
 	call := operator.Reclaim(isDestroyed, id).Wait()
 	s.NoError(call.Err)
 	s.Len(call.Result, 1)

@@ -104,7 +104,7 @@ func allocateAfterAbandonedIdentity(d *transferDriver) *host {
 		case "acceptance":
 			return slices.Contains(d.a, message.To) && getEpoch(message.To, d.a[0].ID()).Number == stalledNumber
 		default:
-			return message.Type == "LivenessAnswer" && slices.Contains(d.a, message.From)
+			return message.Type == "livenessAnswer" && slices.Contains(d.a, message.From)
 		}
 	}
 	d.waitUntil("the joiner tries a new domain", func() bool { return joiner.Counters["membership.stalled_domain_left"] > 0 })

@@ -9,7 +9,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -87,11 +87,11 @@ func TestGapDelaysNoHostThatHasAnsweredSince(t *testing.T) {
 		// A leave needs the refill messages.
 		d.InterceptMessage = func(message *simulator.Message) { message.Deliver() }
 		operator, leaverID := members[0], members[1].ID()
-		d.Equal(membership.NeedsRecovery, d.getReport(operator, true, destroyedID).Missing)
+		d.Equal(reclaim.NeedsRecovery, d.getReport(operator, true, destroyedID).Missing)
 		d.NoError(members[1].Leave().Wait().Err)
 		d.waitForTakeover(operator, leaverID)
 		laterID := simulator.DestroyHosts(members[2])[0]
-		d.Equal(membership.NeedsNothing, d.getReport(operator, true, laterID).Missing)
+		d.Equal(reclaim.NeedsNothing, d.getReport(operator, true, laterID).Missing)
 		d.waitForTakeover(operator, laterID)
 
 		// The hosts' last changes cause one more round after a minute.
@@ -183,7 +183,7 @@ func TestHostThatWasAdmittedUnderAGapIsReclaimed(t *testing.T) {
 		d.waitUntil("the span arrives", func() bool { return hasAdopted(joiner, span) })
 
 		simulator.DestroyHosts(joiner)
-		d.Equal(membership.NeedsNothing, d.getReport(operator, true, joinerID).Missing)
+		d.Equal(reclaim.NeedsNothing, d.getReport(operator, true, joinerID).Missing)
 		d.waitForTakeover(operator, joinerID)
 		d.NoError(operator.Recover().Wait().Err)
 		d.requireRecovery()

@@ -7,7 +7,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,7 +33,7 @@ func TestSilenceIsNoEvidence(t *testing.T) {
 		isolated := a[3]
 		s.Isolate(isolated)
 		s.waitForState(a[0], isolated.ID(), epoch.Suspended)
-		s.Equal(membership.NeedsEvidence, s.getReport(a[0], false, isolated.ID()).Missing)
+		s.Equal(reclaim.NeedsEvidence, s.getReport(a[0], false, isolated.ID()).Missing)
 		for range 60 {
 			s.NoError(isolated.Allocate("short-lived").Wait().Err)
 			s.NoError(isolated.Release("short-lived").Wait().Err)

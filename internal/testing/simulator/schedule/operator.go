@@ -93,7 +93,7 @@ func (r *run) releaseAfterRefusal() {
 // reclaimUnidentifiable declares the destroyed hosts that the fence hook is not asked about.
 func (r *run) reclaimUnidentifiable(host *simulator.Host) {
 	var ids []hostid.ID
-	for _, report := range host.Node.Membership.ListUnreachableHosts() {
+	for _, report := range host.Node.Reclaimer.ListUnreachableHosts() {
 		if report.IsUnidentifiable && r.HasEvidence(report.ID) {
 			ids = append(ids, report.ID)
 		}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/protocol/membership"
+	"ringlet/internal/protocol/reclaim"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -42,7 +42,7 @@ type run struct {
 	isHealed      bool
 	hasDepots     bool
 	images        map[*simulator.Host]disk.Image
-	latestReclaim *simulator.Call[[]membership.HostReport]
+	latestReclaim *simulator.Call[[]reclaim.HostReport]
 }
 
 // Run runs the schedule of seed. trace may be nil.

@@ -1,12 +1,10 @@
-package membership
+package reclaim
 
 import (
-	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
-	"time"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -24,21 +22,7 @@ const (
 	maxListedCount = 20
 )
 
-// commandChecker validates operator commands and resolves the hosts that they name.
-type commandChecker struct {
-	*process
-	identity *identityKeeper
-	reporter *reporter
-	poller   *poller
-	waitList *waitList
-
-	// recentlyRetired lets a repeated operator command still resolve a name.
-	recentlyRetired []*epoch.Member
-	// inactiveSince holds when this process saw each member stop being active.
-	inactiveSince map[hostid.ID]time.Duration
-}
-
-func (c *commandChecker) recordRetired(change replica.Change) {
+func (r *Reclaimer) recordRetired(change replica.Change) {
 	if change.Previous == nil || (change.Delta != nil && len(change.Delta.Removed) == 0) {
 		return
 	}
@@ -51,24 +35,24 @@ func (c *commandChecker) recordRetired(change replica.Change) {
 	}
 	for _, member := range candidates {
 		if change.Epoch.IsRetired(member.ID) {
-			c.recentlyRetired = append(c.recentlyRetired, member)
+			r.recentlyRetired = append(r.recentlyRetired, member)
 		}
 	}
-	c.recentlyRetired = c.recentlyRetired[max(0, len(c.recentlyRetired)-maxRecentlyRetiredCount):]
+	r.recentlyRetired = r.recentlyRetired[max(0, len(r.recentlyRetired)-maxRecentlyRetiredCount):]
 }
 
 // resolveTargets returns the distinct hosts that an operator has named.
-func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, error) {
+func (r *Reclaimer) resolveTargets(targets []string) ([]*epoch.Member, error) {
 	if len(targets) > MaxTargetCount {
 		return nil, fmt.Errorf("%d hosts exceed the limit of %d for one command", len(targets), MaxTargetCount)
 	}
 	currentByName, retiredByName := make(map[string][]*epoch.Member), make(map[string][]*epoch.Member)
-	for _, newest := range c.replica.Epochs() {
+	for _, newest := range r.replica.Epochs() {
 		for _, member := range newest.Members {
 			currentByName[normalizeName(member.Name)] = append(currentByName[normalizeName(member.Name)], member)
 		}
 	}
-	for _, member := range c.recentlyRetired {
+	for _, member := range r.recentlyRetired {
 		retiredByName[normalizeName(member.Name)] = []*epoch.Member{member}
 	}
 	var members []*epoch.Member
@@ -76,10 +60,10 @@ func (c *commandChecker) resolveTargets(targets []string) ([]*epoch.Member, erro
 	for _, target := range targets {
 		matches := currentByName[normalizeName(target)]
 		if id, err := hostid.Parse(target); err == nil {
-			if intended := c.findIntendedMember(id); intended != nil {
+			if intended := r.findIntendedMember(id); intended != nil {
 				return nil, api.NewRefusal(api.OperationFailed, advice.CauseUnknownHost, "no member has the identity %q, which differs only slightly from that of %s", target, intended)
 			}
-			matches = c.resolveIdentity(id)
+			matches = r.resolveIdentity(id)
 		} else if len(matches) == 0 {
 			matches = retiredByName[normalizeName(target)]
 		}
@@ -100,9 +84,9 @@ func normalizeName(name string) string { return strings.ToLower(strings.TrimSpac
 
 // findIntendedMember returns the member whose identity id is a mistyped form of, or nil. Every absent identity
 // counts as retired, but node IDs are random, so no retired one is within maxMistypedDigitCount digits of a member's.
-func (c *commandChecker) findIntendedMember(id hostid.ID) *epoch.Member {
+func (r *Reclaimer) findIntendedMember(id hostid.ID) *epoch.Member {
 	const maxMistypedDigitCount = 4
-	newest := c.replica.Epoch(id.Domain)
+	newest := r.replica.Epoch(id.Domain)
 	if newest == nil || len(newest.ListNodeMembers(id.Node)) > 0 {
 		return nil
 	}
@@ -115,13 +99,13 @@ func (c *commandChecker) findIntendedMember(id hostid.ID) *epoch.Member {
 	return nil
 }
 
-func (c *commandChecker) resolveIdentity(id hostid.ID) []*epoch.Member {
-	switch newest := c.replica.Epoch(id.Domain); {
+func (r *Reclaimer) resolveIdentity(id hostid.ID) []*epoch.Member {
+	switch newest := r.replica.Epoch(id.Domain); {
 	case newest == nil || id.IsPool():
 		return nil
 	case newest.IsRetired(id):
-		if index := slices.IndexFunc(c.recentlyRetired, func(member *epoch.Member) bool { return member.ID == id }); index >= 0 {
-			return []*epoch.Member{c.recentlyRetired[index]}
+		if index := slices.IndexFunc(r.recentlyRetired, func(member *epoch.Member) bool { return member.ID == id }); index >= 0 {
+			return []*epoch.Member{r.recentlyRetired[index]}
 		}
 		return []*epoch.Member{{ID: id}}
 	case newest.FindMember(id) == nil:
@@ -141,17 +125,4 @@ func FormatMembers(members []*epoch.Member) string {
 		names = append(names, fmt.Sprintf("and %d more", len(members)-maxListedCount))
 	}
 	return strings.Join(names, ", ")
-}
-
-// checkCommand returns an error if the host cannot run an operator command that involves peers.
-func (c *commandChecker) checkCommand() error {
-	switch {
-	case c.identity.StaleReason != "":
-		return fmt.Errorf("the data directory is an old copy (%s); run the command on another host", c.identity.StaleReason)
-	case c.replica.Genesis() == nil:
-		return errors.New(c.reporter.explainNotReady())
-	case len(c.poller.polls)+len(c.waitList.waiters) >= maxCommandCount:
-		return fmt.Errorf("the limit of %d concurrent commands is reached; retry when one has finished", maxCommandCount)
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"ringlet/internal/core/backoff"
@@ -26,39 +25,23 @@ type suspect struct {
 	reportCount    int
 }
 
-// healthTracker has the hosts that the overlay cannot dial reported to the voters.
-type healthTracker struct {
+// unreachableReporter has the hosts that the overlay cannot dial reported to the voters.
+type unreachableReporter struct {
 	*process
 	domains *domainTable
-	storage *storageWatch
 
 	suspects map[hostid.Node]*suspect
-	// ignoreFailuresUntil is when the dials that failed with this host's own storage stop counting.
-	ignoreFailuresUntil time.Duration
 }
 
-func (h *healthTracker) isSuspected(node hostid.Node) bool {
-	return !h.storage.hasFailed && h.environment.Now() >= h.ignoreFailuresUntil && h.network.IsUnreachable(node)
+func (h *unreachableReporter) pruneSuspects() {
+	maps.DeleteFunc(h.suspects, func(node hostid.Node, _ *suspect) bool { return !h.health.IsSuspected(node) })
 }
 
-// listSuspects returns the suspected hosts that are active in newest, sorted.
-func (h *healthTracker) listSuspects(newest *epoch.Epoch) []hostid.Node {
-	return slices.DeleteFunc(h.network.ListUnreachable(), func(node hostid.Node) bool {
-		return !h.isSuspected(node) || findActiveMember(newest, node) == nil
-	})
-}
-
-func (h *healthTracker) pruneSuspects() {
-	maps.DeleteFunc(h.suspects, func(node hostid.Node, _ *suspect) bool { return !h.isSuspected(node) })
-}
-
-func (h *healthTracker) handleReachabilityChange(node hostid.Node) {
-	if !h.isSuspected(node) {
+func (h *unreachableReporter) handleReachabilityChange(node hostid.Node) {
+	if !h.health.IsSuspected(node) {
 		delete(h.suspects, node)
-		h.domains.endSplit(node)
 		return
 	}
-	h.domains.scheduleSplitPoll(node, false)
 	if h.suspects[node] == nil {
 		h.suspects[node] = &suspect{}
 	}
@@ -82,16 +65,17 @@ func (h *healthTracker) handleReachabilityChange(node hostid.Node) {
 	}
 }
 
-// shouldReport reports whether a failed dial to node calls for a round after
-// newest. A remote site with enough members of its own watches them itself.
-func (h *healthTracker) shouldReport(newest *epoch.Epoch, node hostid.Node) bool {
-	if findActiveMember(newest, node) != nil {
-		return newest.Site == h.self.Site || newest.HasBorrowedVoters()
+// shouldReport reports whether a failed dial to node calls for a round after newest. A remote site with enough
+// members of its own watches them itself. A spoke reports to no other site, because its own link may have failed.
+func (h *unreachableReporter) shouldReport(newest *epoch.Epoch, node hostid.Node) bool {
+	isOwnSite := newest.Site == h.self.Site
+	if newest.FindActiveMember(node) != nil {
+		return isOwnSite || (newest.HasBorrowedVoters() && h.getLayout().IsHub(h.self.Site))
 	}
 	index := newest.Voters.Index(node)
 	if index < 0 {
 		return false
 	}
 	voterEpoch := h.replica.Epoch(newest.Voters[index].Domain)
-	return voterEpoch != nil && findActiveMember(voterEpoch, node) != nil
+	return voterEpoch != nil && voterEpoch.FindActiveMember(node) != nil && (isOwnSite || voterEpoch.Site == h.self.Site)
 }

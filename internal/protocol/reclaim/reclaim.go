@@ -1,22 +1,26 @@
-package membership
+// Package reclaim runs `ringlet reclaim`, and explains what the return of each unreachable host's space waits for.
+package reclaim
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"ringlet/internal/advice"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/health"
+	"ringlet/internal/protocol/membership"
 )
-
-// maxCommandCount limits the operator commands that wait for peers at one time.
-const maxCommandCount = 256
 
 // reclaimRun is one call of Reclaim.
 type reclaimRun struct {
-	reclaimer   *reclaimer
+	*Reclaimer
 	members     []*epoch.Member
 	isDestroyed bool
 	hasQuorum   map[hostid.Domain]bool
@@ -26,23 +30,40 @@ type reclaimRun struct {
 	declaredUnder map[hostid.ID]uint32
 }
 
-// reclaimer runs `ringlet reclaim`.
-type reclaimer struct {
-	*process
-	commands *commandChecker
-	poller   *poller
-	freezer  *freezer
-	waitList *waitList
-	domains  *domainTable
-	reporter *reporter
+// Reclaimer serves the operator's questions and declarations about other hosts.
+type Reclaimer struct {
+	environment *env.Environment
+	replica     *replica.Replica
+	member      *membership.Membership
+	health      *health.Monitor
+
+	// recentlyRetired lets a repeated operator command still resolve a name.
+	recentlyRetired []*epoch.Member
+	// inactiveSince holds when this process saw each member stop being active.
+	inactiveSince map[hostid.ID]time.Duration
 }
 
-func (r *reclaimer) reclaimHosts(targets []string, destroyed bool, done func([]HostReport, error)) {
-	members, err := r.commands.resolveTargets(targets)
+// New returns the reclaimer of member's host.
+func New(environment *env.Environment, state *replica.Replica, member *membership.Membership) *Reclaimer {
+	r := &Reclaimer{environment: environment, replica: state, member: member, health: member.GetHealth()}
+	state.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil && member.IsRunning() {
+			r.recordRetired(change)
+			r.recordInactive(change)
+		}
+	})
+	return r
+}
+
+// Reclaim asks the domain of each target, an identity or an unambiguous name,
+// what is missing, and records evidence if destroyed is true. It calls done
+// once, with an error only for an invalid target or a host that is not ready.
+func (r *Reclaimer) Reclaim(targets []string, destroyed bool, done func([]HostReport, error)) {
+	members, err := r.resolveTargets(targets)
 	if len(targets) == 0 {
 		err = errors.New("name at least one host")
 	}
-	if err = cmp.Or(r.commands.checkCommand(), err); err != nil {
+	if err = cmp.Or(r.member.CheckCommand(), err); err != nil {
 		done(nil, err)
 		return
 	}
@@ -51,31 +72,33 @@ func (r *reclaimer) reclaimHosts(targets []string, destroyed bool, done func([]H
 	var declared []hostid.ID
 	var epochs []*epoch.Epoch
 	for _, member := range members {
-		if !r.hasEnded(member.ID) {
+		if !r.member.HasEnded(member.ID) {
 			nodes, declared = append(nodes, member.ID.Node), append(declared, member.ID)
 		}
 		if newest := r.replica.Epoch(member.ID.Domain); !slices.Contains(epochs, newest) {
 			epochs = append(epochs, newest)
 		}
 	}
-	liveness := &LivenessPoll{Targets: append(nodes, ListRecentVoters(epochs...)...), Timeout: livenessTimeout, Declared: declared}
-	liveness.Done = func(answers LivenessAnswers) {
+	liveness := &health.Probe{
+		Targets: append(nodes, epoch.ListRecentVoters(epochs...)...), Declared: declared, IsCommand: true, Timeout: health.HostTimeout,
+	}
+	liveness.Done = func(answered paxos.NodeSet) {
 		for _, polled := range epochs {
-			run.hasQuorum[polled.Domain] = r.freezer.hasReachedQuorum(polled, answers.CollectNodes())
+			run.hasQuorum[polled.Domain] = r.member.HasReachedQuorum(polled, answered)
 		}
 		run.publishEvidence(liveness)
-		r.waitList.waitUntil(declarationTimeout, run.isSettled, func(bool) { done(run.createReports(), nil) })
+		r.member.WaitUntil(membership.DeclarationTimeout, run.isSettled, func(bool) { done(run.createReports(), nil) })
 	}
-	r.poller.startPoll(liveness)
+	r.health.StartProbe(liveness)
 }
 
-func (r *reclaimRun) publishEvidence(liveness *LivenessPoll) {
+func (r *reclaimRun) publishEvidence(liveness *health.Probe) {
 	for _, member := range r.members {
 		id := member.ID
 		r.isAlive[id] = liveness.IsAlive(id)
 		if r.isDestroyed && r.acceptsDeclaration(id) {
-			r.declaredUnder[id] = r.reclaimer.replica.Epoch(id.Domain).Number
-			r.reclaimer.domains.declareDestroyed(id)
+			r.declaredUnder[id] = r.replica.Epoch(id.Domain).Number
+			r.member.DeclareDestroyed(id)
 		}
 	}
 }
@@ -89,15 +112,15 @@ func (r *reclaimRun) acceptsDeclaration(id hostid.ID) bool {
 // isSettled reports whether every declared host is retired, blocked or proven alive.
 func (r *reclaimRun) isSettled() bool {
 	isSettled := true
-	blockers := r.reclaimer.reporter.findAllBlockers()
+	blockers := r.findAllBlockers()
 	for id, number := range r.declaredUnder {
-		newest := r.reclaimer.replica.Epoch(id.Domain)
+		newest := r.replica.Epoch(id.Domain)
 		isRefuted := newest.Number > number && slices.Contains(newest.Refuted, id)
 		// Epoch number+2 was built from a poll that followed the declaration.
 		hasAnsweredSince := newest.Number >= number+2 && newest.HasState(id, epoch.Active)
 		if isRefuted || hasAnsweredSince {
 			r.isAlive[id] = true
-			delete(r.reclaimer.domains.getDomain(id.Domain).notices.declarations, id)
+			r.member.WithdrawDeclaration(id)
 		}
 		// A blocker that is also a target is about to be fenced itself.
 		isBlocked := slices.ContainsFunc(blockers[newest.FindMember(id)], func(blocker *epoch.Member) bool {
@@ -110,24 +133,24 @@ func (r *reclaimRun) isSettled() bool {
 
 func (r *reclaimRun) createReports() []HostReport {
 	var reports []HostReport
-	blockers := r.reclaimer.reporter.findAllBlockers()
+	blockers := r.findAllBlockers()
 	for _, target := range r.members {
-		newest := r.reclaimer.replica.Epoch(target.ID.Domain)
+		newest := r.replica.Epoch(target.ID.Domain)
 		member := cmp.Or(newest.FindMember(target.ID), target)
-		report := r.reclaimer.reporter.createReport(newest, member, blockers[member], r.hasQuorum[newest.Domain])
-		report.IsRefused = r.isDestroyed && !r.reclaimer.hasEnded(member.ID)
+		report := r.createReport(newest, member, blockers[member], r.hasQuorum[newest.Domain])
+		report.IsRefused = r.isDestroyed && !r.member.HasEnded(member.ID)
 		switch {
-		case r.reclaimer.hasEnded(member.ID), report.Missing == NeedsStorage && r.declaredUnder[member.ID] == 0:
+		case r.member.HasEnded(member.ID), report.Missing == NeedsStorage && r.declaredUnder[member.ID] == 0:
 		case r.isAlive[member.ID]:
 			report.Missing = NeedsEvidence
 			report.Explanation = advice.CauseHostAlive.Explainf("the host is alive: it has just answered")
 		case r.declaredUnder[member.ID] != 0:
 			report.Missing = NeedsQuorum
 			report.Explanation = fmt.Sprintf("no round recorded the evidence within %s, though one in progress still may: %s",
-				declarationTimeout, r.reclaimer.reporter.explainMissingQuorum(newest))
+				membership.DeclarationTimeout, r.member.ExplainMissingQuorum(newest))
 		}
 		if report.IsRefused {
-			r.reclaimer.countEvent("reclaim_refused")
+			r.environment.Counters.Increment("membership.reclaim_refused")
 		}
 		reports = append(reports, report)
 	}

@@ -1,4 +1,4 @@
-package membership
+package health
 
 import (
 	"maps"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
@@ -14,15 +15,15 @@ const (
 	// A host with a failed disk tells announcementTargetCount voters every announcementInterval.
 	announcementInterval    = 2 * time.Second
 	announcementTargetCount = 3
-	// storageFailureRetention is how long an announcement counts.
-	storageFailureRetention = 4 * announcementInterval
+	// StorageFailureRetention is how long an announcement counts.
+	StorageFailureRetention = 4 * announcementInterval
 )
 
 // storageWatch keeps a failed disk from looking like a dead host. Every ordinary
 // frame waits for the sender's log, so that host announces the failure with
 // SendUnsynced, and the voters that hear it tell the fleet.
 type storageWatch struct {
-	*process
+	*Monitor
 
 	// hasFailed is the state of this host's disk.
 	hasFailed    bool
@@ -35,22 +36,35 @@ type storageWatch struct {
 	earliestRelay time.Duration
 }
 
-// hasFailedStorage reports whether node has recently announced a failed disk, and so was alive.
-func (w *storageWatch) hasFailedStorage(node hostid.Node) bool {
-	return w.environment.Now() < w.expiries[node]
+// storageFailure says that hosts are alive but cannot write to their disks. Without Nodes it means the sender.
+type storageFailure struct {
+	Nodes []hostid.Node `cbor:"1,keyasint,omitempty"`
 }
 
-// HasFailedStorage reports whether node has announced a failed disk within the last seconds.
-func (m *Membership) HasFailedStorage(node hostid.Node) bool { return m.storage.hasFailedStorage(node) }
+// HasFailedStorage reports whether node has announced a failed disk within StorageFailureRetention, and so was alive.
+func (m *Monitor) HasFailedStorage(node hostid.Node) bool {
+	return m.environment.Now() < m.storage.expiries[node]
+}
+
+// IsOwnStorageFailed reports whether this host's log cannot be synced, so that its peers only seem silent.
+func (m *Monitor) IsOwnStorageFailed() bool { return m.storage.hasFailed }
+
+// SetStorageFailed tells whether the log cannot be synced. While it cannot, the host
+// announces that to its peers, and does not blame them for its failed connections.
+func (m *Monitor) SetStorageFailed(hasFailed bool) {
+	if m.storage.hasFailed != hasFailed {
+		m.storage.hasFailed = hasFailed
+		m.ignoreFailuresUntil = m.environment.Now() + messaging.UnreachableRetention
+		m.storage.announceFailure()
+	}
+}
 
 func (w *storageWatch) announceFailure() {
 	if !w.hasFailed {
 		return
 	}
 	w.announceTask.Reschedule(announcementInterval)
-	voters := slices.DeleteFunc(ListRecentVoters(w.replica.Epochs()...), func(node hostid.Node) bool { return node == w.self.Node })
-	slices.Sort(voters)
-	voters = slices.Compact(voters)
+	voters := slices.DeleteFunc(epoch.ListRecentVoters(w.replica.Epochs()...), func(node hostid.Node) bool { return node == w.host.GetPeer().Node })
 	for _, index := range w.environment.Random.Perm(len(voters))[:min(len(voters), announcementTargetCount)] {
 		w.network.SendUnsynced(voters[index], messaging.KindStorageFailure, storageFailure{})
 	}
@@ -66,7 +80,7 @@ func (w *storageWatch) handleStorageFailure(from hostid.Node, message *storageFa
 	}
 	for _, node := range nodes {
 		if w.replica.HasPeer(node) {
-			w.expiries[node] = now + storageFailureRetention
+			w.expiries[node] = now + StorageFailureRetention
 		}
 	}
 	for _, node := range message.Nodes {

@@ -1,4 +1,4 @@
-package membership
+package reclaim
 
 import (
 	"errors"
@@ -15,23 +15,23 @@ import (
 
 // CheckIdentities returns an error unless every target is an identity. A replacement often
 // has its predecessor's name, so evidence against a name could end a host that runs.
-func (m *Membership) CheckIdentities(targets []string) error {
+func (r *Reclaimer) CheckIdentities(targets []string) error {
 	var problems []error
 	for _, target := range targets {
 		if _, err := hostid.Parse(target); err != nil && len(problems) < maxListedCount {
-			problems = append(problems, m.commands.explainName(target))
+			problems = append(problems, r.explainName(target))
 		}
 	}
 	return errors.Join(problems...)
 }
 
 // explainName returns an error that lists the identities with name.
-func (c *commandChecker) explainName(name string) error {
+func (r *Reclaimer) explainName(name string) error {
 	var lines []string
-	for _, newest := range c.replica.Epochs() {
+	for _, newest := range r.replica.Epochs() {
 		for _, member := range newest.Members {
 			if normalizeName(member.Name) == normalizeName(name) {
-				lines = append(lines, fmt.Sprintf("  %s  # %s in site %q, %s", advice.FormatDeclaration(member.ID), member.State, newest.Site, c.describeLastAnswer(member)))
+				lines = append(lines, fmt.Sprintf("  %s  # %s in site %q, %s", advice.FormatDeclaration(member.ID), member.State, newest.Site, r.describeLastAnswer(member)))
 			}
 		}
 	}
@@ -42,26 +42,26 @@ func (c *commandChecker) explainName(name string) error {
 		name, strings.Join(lines, "\n"))
 }
 
-func (c *commandChecker) describeLastAnswer(member *epoch.Member) string {
-	switch since, isKnown := c.inactiveSince[member.ID]; {
+func (r *Reclaimer) describeLastAnswer(member *epoch.Member) string {
+	switch since, isKnown := r.inactiveSince[member.ID]; {
 	case member.State == epoch.Active:
 		return "heard from in the latest poll"
 	case isKnown:
-		return fmt.Sprintf("last heard from about %s ago", (c.environment.Now() - since).Round(time.Second))
+		return fmt.Sprintf("last heard from about %s ago", (r.environment.Now() - since).Round(time.Second))
 	default:
 		return "last heard from before this daemon started"
 	}
 }
 
 // recordInactive notes the time at which an epoch first shows a member as inactive.
-func (c *commandChecker) recordInactive(change replica.Change) {
+func (r *Reclaimer) recordInactive(change replica.Change) {
 	if change.Previous == nil {
 		return
 	}
-	if c.inactiveSince == nil {
-		c.inactiveSince = make(map[hostid.ID]time.Duration)
+	if r.inactiveSince == nil {
+		r.inactiveSince = make(map[hostid.ID]time.Duration)
 	}
-	maps.DeleteFunc(c.inactiveSince, func(id hostid.ID, _ time.Duration) bool {
+	maps.DeleteFunc(r.inactiveSince, func(id hostid.ID, _ time.Duration) bool {
 		return id.Domain == change.Epoch.Domain && (change.Epoch.IsRetired(id) || change.Epoch.HasState(id, epoch.Active))
 	})
 	candidates := change.Previous.Members
@@ -73,7 +73,7 @@ func (c *commandChecker) recordInactive(change replica.Change) {
 	}
 	for _, member := range candidates {
 		if member.State == epoch.Active && !change.Epoch.HasState(member.ID, epoch.Active) && !change.Epoch.IsRetired(member.ID) {
-			c.inactiveSince[member.ID] = c.environment.Now()
+			r.inactiveSince[member.ID] = r.environment.Now()
 		}
 	}
 }

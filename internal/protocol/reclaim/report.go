@@ -1,12 +1,15 @@
-package membership
+package reclaim
 
 import (
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/health"
 )
 
 // Requirement names what the reclaim of a host's space is waiting for.
@@ -45,30 +48,18 @@ type HostReport struct {
 	Explanation string
 }
 
-// reporter explains to the operator what the host is waiting for.
-type reporter struct {
-	*process
-	storage    *storageWatch
-	machineIDs *machineIDIndex
-	domains    *domainTable
-	health     *healthTracker
-	freezer    *freezer
-	identity   *identityKeeper
-}
-
-func (r *reporter) listUnreachableHosts() []HostReport {
-	if r.storage.hasFailed {
+// ListUnreachableHosts reports on every suspended, fenced or unreachable member of every domain. It sends nothing.
+func (r *Reclaimer) ListUnreachableHosts() []HostReport {
+	if r.health.IsOwnStorageFailed() {
 		// No frame leaves this host, so its peers only seem silent.
 		return nil
 	}
 	var reports []HostReport
 	for _, newest := range r.replica.Epochs() {
-		split := r.domains.getDomain(newest.Domain).split
-		isUnreachable := split.isUnreachable()
-		blockers, hasQuorum := newest.FindBlockers(), !isUnreachable && r.estimateQuorum(newest)
+		blockers, hasQuorum := newest.FindBlockers(), r.member.EstimateQuorum(newest)
 		for _, member := range newest.Members {
-			isSilent := split.hasMissedPoll(member.ID.Node) || r.health.isSuspected(member.ID.Node)
-			if member.State != epoch.Active || isSilent || r.storage.hasFailedStorage(member.ID.Node) {
+			isSilent := r.health.HasMissedPoll(newest, member.ID.Node) || r.health.IsSuspected(member.ID.Node)
+			if member.State != epoch.Active || isSilent || r.health.HasFailedStorage(member.ID.Node) {
 				reports = append(reports, r.createReport(newest, member, blockers[member], hasQuorum))
 			}
 		}
@@ -76,18 +67,8 @@ func (r *reporter) listUnreachableHosts() []HostReport {
 	return reports
 }
 
-// estimateQuorum is false if polls of newest keep failing, or if this host has
-// failed to dial too many of the voters that are still active.
-func (r *reporter) estimateQuorum(newest *epoch.Epoch) bool {
-	unsuspected := newest.CollectActiveVoters(r.replica.Epochs())
-	maps.DeleteFunc(unsuspected, func(node hostid.Node, _ bool) bool { return r.health.isSuspected(node) })
-	rounds := r.domains.getDomain(newest.Domain).scheduler
-	isFailing := rounds.pollCount >= stalledPollCount && r.environment.Now() < rounds.roundExpiry+stallRetention
-	return !isFailing && !r.freezer.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
-}
-
 // createReport describes member, which is a row of newest unless it is retired.
-func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, blockers []*epoch.Member, hasQuorum bool) HostReport {
+func (r *Reclaimer) createReport(newest *epoch.Epoch, member *epoch.Member, blockers []*epoch.Member, hasQuorum bool) HostReport {
 	ignoredHook := r.explainIgnoredHook(newest, member)
 	report := HostReport{
 		ID: member.ID, Name: member.Name, Site: newest.Site, Endpoint: member.Endpoint,
@@ -105,12 +86,12 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 		report.Explanation = "no member has this identity, and it owns no address: it was retired earlier, or has never existed"
 	case isRetired && report.OwnedCount == 0:
 		report.Explanation = "the host is retired and its space has been reclaimed"
-	case r.storage.hasFailedStorage(member.ID.Node) && !newest.IsFencedOrRetired(member.ID):
+	case r.health.HasFailedStorage(member.ID.Node) && !newest.IsFencedOrRetired(member.ID):
 		report.Missing = NeedsStorage
 		report.Explanation = fmt.Sprintf("storage failed: the host was alive within the last %s, but cannot write to its disk; "+
-			"its containers keep their addresses, so repair the disk and do not declare it destroyed", storageFailureRetention)
+			"its containers keep their addresses, so repair the disk and do not declare it destroyed", health.StorageFailureRetention)
 	case !hasQuorum:
-		report.Missing, report.Explanation = NeedsQuorum, r.explainMissingQuorum(newest)
+		report.Missing, report.Explanation = NeedsQuorum, r.member.ExplainMissingQuorum(newest)
 	case !newest.IsFencedOrRetired(member.ID):
 		report.Missing = NeedsEvidence
 		report.Explanation = "the host is unreachable, but there is no evidence that it is gone; " + advice.SuggestDeclaration(member.ID)
@@ -131,37 +112,7 @@ func (r *reporter) createReport(newest *epoch.Epoch, member *epoch.Member, block
 	return report
 }
 
-func (r *reporter) explainMissingQuorum(newest *epoch.Epoch) string {
-	if r.freezer.isFrozen(newest) {
-		return advice.CauseDomainFrozen.Explainf("site %q (domain %s) has no quorum, because a recovery of an earlier release did not finish",
-			newest.Site, newest.Domain)
-	}
-	return advice.CauseVotersSilent.Explainf("no quorum (a majority of the %d voters) of site %q (domain %s) has answered this host",
-		len(newest.Voters), newest.Site, newest.Domain)
-}
-
-func (r *reporter) explainNotReady() string {
-	newest := r.identity.findOwnDomain()
-	switch {
-	case !r.identity.getAdmittedID().IsZero():
-		return ""
-	case r.identity.hasLeft():
-		return advice.CauseLeft.Explainf("the host has left the cluster")
-	case r.replica.Genesis() == nil:
-		return advice.CauseNoCluster.Explainf("the host belongs to no cluster yet")
-	case len(r.network.Neighbors()) == 0:
-		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
-	case newest == nil:
-		return fmt.Sprintf("site %q has no domain yet, and no member has answered the request to found one; check that a member is reachable", r.self.Site)
-	case newest.IsFull():
-		return fmt.Sprintf("the member table of site %q has reached its limit of %d rows or %d bytes; reclaim its destroyed hosts, or use another --site",
-			r.self.Site, epoch.MaxMemberCount, epoch.MaxTableBytes)
-	default:
-		return "the host is not admitted yet: " + r.explainMissingQuorum(newest)
-	}
-}
-
-func (r *reporter) findAllBlockers() map[*epoch.Member][]*epoch.Member {
+func (r *Reclaimer) findAllBlockers() map[*epoch.Member][]*epoch.Member {
 	blockers := make(map[*epoch.Member][]*epoch.Member)
 	for _, newest := range r.replica.Epochs() {
 		maps.Copy(blockers, newest.FindBlockers())
@@ -169,13 +120,12 @@ func (r *reporter) findAllBlockers() map[*epoch.Member][]*epoch.Member {
 	return blockers
 }
 
-// listMissingQuorums maps each site that seems to have no quorum to an explanation.
-func (r *reporter) listMissingQuorums() map[string]string {
+// ListMissingQuorums maps each site that seems to have no quorum to an explanation.
+func (r *Reclaimer) ListMissingQuorums() map[string]string {
 	explanations := make(map[string]string)
 	for _, newest := range r.replica.Epochs() {
-		isMissing := r.domains.getDomain(newest.Domain).split.isUnreachable() || !r.estimateQuorum(newest)
-		if isMissing && !r.storage.hasFailed && r.replica.NeedsQuorum(newest) {
-			explanations[newest.Site] = r.explainMissingQuorum(newest)
+		if !r.member.EstimateQuorum(newest) && !r.health.IsOwnStorageFailed() && r.replica.NeedsQuorum(newest) {
+			explanations[newest.Site] = r.member.ExplainMissingQuorum(newest)
 			if newest.Domain == r.replica.Plan().Domain {
 				explanations[newest.Site] += "; until then the address plan cannot change, because these voters decide it"
 			}
@@ -184,9 +134,10 @@ func (r *reporter) listMissingQuorums() map[string]string {
 	return explanations
 }
 
-func (r *reporter) listNotices() []string {
-	notices := r.machineIDs.explainShared()
-	if void := r.listVoidMembers(); len(void) > 0 {
+// ListNotices describes shared machine IDs, gaps and an unfinished recovery.
+func (r *Reclaimer) ListNotices() []string {
+	notices := r.explainShared()
+	if void := r.ListVoidMembers(); len(void) > 0 {
 		notices = append(notices, fmt.Sprintf("the fence hook has reported running hosts as destroyed, so its reports about them are void: %s; "+
 			"correct the inventory, and give each a new --machine-id", FormatMembers(void)))
 	}
@@ -210,11 +161,12 @@ func explainAbsence(recovered *epoch.Epoch) string {
 	return advice.CauseAbsentAtRecovery.Explainf("an earlier release recovered site %q while hosts were absent", recovered.Site)
 }
 
-func (r *reporter) listVoidMembers() (members []*epoch.Member) {
+// ListVoidMembers returns the members that the fence hook has reported as destroyed while they ran.
+func (r *Reclaimer) ListVoidMembers() (members []*epoch.Member) {
 	for _, newest := range r.replica.Epochs() {
 		for _, id := range newest.DecodeHookRecord().Void {
-			if isUnfencedMember(newest, id) {
-				members = append(members, newest.FindMember(id))
+			if member := newest.FindMember(id); member != nil && member.State != epoch.Fenced {
+				members = append(members, member)
 			}
 		}
 	}
@@ -222,15 +174,49 @@ func (r *reporter) listVoidMembers() (members []*epoch.Member) {
 }
 
 // explainIgnoredHook says why the fence hook is not asked whether member is destroyed, or returns "".
-func (r *reporter) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
+func (r *Reclaimer) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
 	switch status := newest.DecodeHookRecord().GetStatus(member.ID); {
 	case status == epoch.HookVoid:
 		return "it has reported this host as destroyed while the host ran"
-	case r.machineIDs.getShared()[member.MachineID]:
+	case r.member.GetSharedMachineIDs()[member.MachineID]:
 		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
-	case status == epoch.HookUnverified && *r.domains.getDomain(newest.Domain).hook.fenceHook != nil:
+	case status == epoch.HookUnverified && r.member.HasFenceHook():
 		return "it never said that this host exists while the host ran"
 	default:
 		return ""
 	}
+}
+
+// explainGap names the voters that can close the oldest gap of newest.
+func (r *Reclaimer) explainGap(newest *epoch.Epoch) string {
+	var names []string
+	for _, voter := range newest.Gaps[len(newest.Gaps)-1].SilentVoters {
+		name := voter.String()
+		if own := r.replica.Epoch(voter.Domain); own != nil && own.FindMember(voter) != nil {
+			name = own.FindMember(voter).String()
+		}
+		names = append(names, name)
+	}
+	return advice.CauseVoterRebooted.Explainf("site %q cannot reclaim hosts that have not answered since a voter has rebooted, possibly from an old disk, "+
+		"because only these silent voters can show what it had stored: %s", newest.Site, strings.Join(names, ", "))
+}
+
+// explainShared describes the machine IDs that several members have now.
+func (r *Reclaimer) explainShared() []string {
+	holders := make(map[string][]*epoch.Member)
+	for _, newest := range r.replica.Epochs() {
+		for _, member := range newest.Members {
+			if r.member.GetSharedMachineIDs()[member.MachineID] {
+				holders[member.MachineID] = append(holders[member.MachineID], member)
+			}
+		}
+	}
+	var explanations []string
+	for _, machineID := range slices.Sorted(maps.Keys(holders)) {
+		if len(holders[machineID]) > 1 && len(explanations) < maxListedCount {
+			explanations = append(explanations, fmt.Sprintf("the machine ID %q is shared by %s, so the fence hook is not asked about them; give each host its own --machine-id",
+				machineID, FormatMembers(holders[machineID])))
+		}
+	}
+	return explanations
 }

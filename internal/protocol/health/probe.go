@@ -1,0 +1,181 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/query"
+)
+
+const (
+	// HostTimeout is how long a host may be silent before it counts as unreachable.
+	HostTimeout = 1500 * time.Millisecond
+	// QuorumTimeout is the same for a domain's voters.
+	QuorumTimeout = 2 * HostTimeout
+	// maxUnsyncedCount limits the connections that one attempt opens to declared hosts.
+	maxUnsyncedCount = 512
+	// maxUnicastCount is the most targets that an automatic probe dials. It floods its own site for more.
+	maxUnicastCount = 4 * epoch.MaxVoterCount
+)
+
+// Probe asks hosts whether they are running. Unlike the poll of a round, it decides nothing.
+type Probe struct {
+	Targets []hostid.Node
+	// Declared lists the hosts that are said to be destroyed. If they are silent,
+	// they are also asked in a way that does not depend on their disks.
+	Declared []hostid.ID
+	// IsCommand means that an operator waits for the probe. It is then flooded, which reaches
+	// its targets over any path, and each answer brings its sender's ring.
+	IsCommand bool
+	Timeout   time.Duration
+	// IsSufficient, if set, ends the probe before all targets have answered.
+	IsSufficient func(answered paxos.NodeSet) bool
+	Done         func(answered paxos.NodeSet)
+
+	monitor *Monitor
+	token   uint64
+	// identities holds the identity with which each host has answered.
+	identities    map[hostid.Node]hostid.ID
+	unsyncedCount int
+}
+
+// livenessRequest is the body of all three kinds of request. Key 2 is that of an earlier release.
+type livenessRequest struct {
+	Token uint64 `cbor:"1,keyasint"`
+}
+
+// livenessAnswer has a zero ID if the host has no identity. Keys 3 to 6 are those of an earlier release.
+type livenessAnswer struct {
+	Token uint64 `cbor:"1,keyasint"`
+	Host  struct {
+		ID hostid.ID `cbor:"1,keyasint,omitzero"`
+	} `cbor:"2,keyasint"`
+}
+
+// unsyncedAnswer says only that the host runs, so it does not wait for the log.
+type unsyncedAnswer struct {
+	Token uint64    `cbor:"1,keyasint"`
+	ID    hostid.ID `cbor:"2,keyasint,omitzero"`
+}
+
+// IsAlive reports whether the probe has shown that the identity id still runs.
+func (p *Probe) IsAlive(id hostid.ID) bool {
+	if current, hasAnswered := p.identities[id.Node]; hasAnswered {
+		return current == id
+	}
+	return p.monitor.HasFailedStorage(id.Node)
+}
+
+// CountProbes returns the number of running probes.
+func (m *Monitor) CountProbes() int { return len(m.probes) }
+
+// StartProbe asks the targets of probe until they answer or its timeout has passed.
+func (m *Monitor) StartProbe(probe *Probe) {
+	question := query.Query[livenessAnswer]{
+		Targets: probe.Targets, Timeout: probe.Timeout, IsSufficient: probe.IsSufficient,
+		BuildRequest: func(token uint64, _ time.Duration) any {
+			if m.probes[token] != nil {
+				probe.AskDeclaredHosts()
+			}
+			return livenessRequest{token}
+		},
+		HandleAnswer: func(from hostid.Node, answer *livenessAnswer) (bool, error) {
+			probe.identities[from] = answer.Host.ID
+			return true, nil
+		},
+		Done: func(result query.Result) {
+			probe.Close()
+			probe.Done(result.Answered)
+		},
+	}
+	if !probe.IsCommand {
+		question.Send = m.sendAutomaticProbe
+	}
+	m.registerProbe(probe, m.queries.Start(question))
+}
+
+// OpenProbe returns a probe that only the caller's AskDeclaredHosts sends, and that only its Close ends.
+func (m *Monitor) OpenProbe(declared []hostid.ID) *Probe {
+	probe := &Probe{Declared: declared}
+	m.registerProbe(probe, m.environment.Random.Uint64())
+	return probe
+}
+
+func (m *Monitor) registerProbe(probe *Probe, token uint64) {
+	probe.monitor, probe.token, probe.identities = m, token, map[hostid.Node]hostid.ID{}
+	m.probes[token] = probe
+}
+
+// Close makes the probe ignore further answers.
+func (p *Probe) Close() { delete(p.monitor.probes, p.token) }
+
+func (m *Monitor) sendAutomaticProbe(pending []hostid.Node, isRepeat bool, request any) {
+	if len(pending) > maxUnicastCount {
+		m.network.Multicast(messaging.Site, pending, messaging.KindSplitPoll, request)
+	} else {
+		m.SendAttempt(pending, isRepeat, messaging.KindSplitPoll, request)
+	}
+}
+
+// AskDeclaredHosts asks the silent ones of Declared over connections that wait for neither host's log.
+func (p *Probe) AskDeclaredHosts() {
+	silent := slices.DeleteFunc(slices.Clone(p.Declared), func(id hostid.ID) bool {
+		_, hasAnswered := p.identities[id.Node]
+		return hasAnswered
+	})
+	// Successive attempts begin at opposite ends of a long list.
+	p.unsyncedCount++
+	if p.unsyncedCount%2 == 0 {
+		slices.Reverse(silent)
+	}
+	for _, id := range silent[:min(len(silent), maxUnsyncedCount)] {
+		p.monitor.network.SendUnsynced(id.Node, messaging.KindUnsyncedRequest, livenessRequest{p.token})
+	}
+}
+
+func (m *Monitor) registerProbeHandlers() {
+	// The two pairs differ only in what must precede them: the sender's ring, or its epochs.
+	for _, kinds := range [][2]messaging.Kind{
+		{messaging.KindLivenessRequest, messaging.KindLivenessAnswer}, {messaging.KindSplitPoll, messaging.KindSplitAnswer},
+	} {
+		messaging.Register(m.network, kinds[0], func(from hostid.Node, request *livenessRequest) error {
+			m.answerProbe(from, kinds[1], request)
+			return nil
+		})
+		messaging.Register(m.network, kinds[1], func(from hostid.Node, answer *livenessAnswer) error {
+			return m.queries.HandleAnswer(answer.Token, from, answer)
+		})
+	}
+	// This answer promises nothing, so a host that may not vote sends it too.
+	messaging.Register(m.network, messaging.KindUnsyncedRequest, func(from hostid.Node, request *livenessRequest) error {
+		id, _ := m.host.GetLatestID()
+		m.network.SendUnsynced(from, messaging.KindUnsyncedAnswer, unsyncedAnswer{request.Token, id})
+		return nil
+	})
+	messaging.Register(m.network, messaging.KindUnsyncedAnswer, m.handleUnsyncedAnswer)
+}
+
+func (m *Monitor) answerProbe(from hostid.Node, kind messaging.Kind, request *livenessRequest) {
+	if !m.host.IsRunning() {
+		return
+	}
+	answer := livenessAnswer{Token: request.Token}
+	if id, isCurrent := m.host.GetLatestID(); isCurrent {
+		answer.Host.ID = id
+	}
+	m.network.Send(from, kind, answer)
+}
+
+// handleUnsyncedAnswer never replaces an ordinary answer, which tells whether the identity has ended.
+func (m *Monitor) handleUnsyncedAnswer(from hostid.Node, answer *unsyncedAnswer) error {
+	if probe := m.probes[answer.Token]; probe != nil {
+		if _, hasAnswered := probe.identities[from]; !hasAnswered {
+			probe.identities[from] = answer.ID
+		}
+	}
+	return nil
+}
