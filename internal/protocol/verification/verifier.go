@@ -31,7 +31,7 @@ const (
 )
 
 // ErrPending explains the phase Pending.
-var ErrPending = fmt.Errorf("the host has rebooted or restored its state, and is comparing its state with its peers, normally for up to %s; retry shortly", PeerTimeout)
+var ErrPending = advice.CauseVerificationPending.Errorf("the host has rebooted or restored its state, and is comparing its state with its peers, normally for up to %s", PeerTimeout)
 
 // Phase is the stage of the verification. Values are stored in the runtime directory.
 type Phase string
