@@ -13,6 +13,8 @@
 
 A connected host is confirmed by two running peers within a few round trips. It waits longer only where its peers may be outdated too: see [K3](bug-k3-outdated-peers.md).
 
+**Runtimes wait.** Few runtimes repeat a failed start, so the first 5 s should be a delay. Docker's driver already waited. The daemon now gives that refusal the cause `verification_pending`, and the CNI plugin repeats an ADD on it for up to 15 s. A longer timeout in the daemon would have broken the API's limit of 2 s for every caller. `TestAddDuringTheWaitAfterARebootSucceeds` runs the real plugin.
+
 **Alternatives.** The mutations `serve-before-verification` and `allocate-after-long-downtime` are the two possible fixes. The simulator finds a duplicate under each.
 
 **Test.** The expected failures `TestCutOffHostAllocatesAtOnceAfterAQuickReboot` and `TestCutOffHostAllocatesAfterALongDowntime`.
