@@ -9,7 +9,7 @@ type Plan struct {
 	Blocks       []Block       `json:"blocks"`
 	IPv6Prefix   netip.Prefix  `json:"ipv6_prefix,omitzero"`
 	Reservations []Reservation `json:"reservations"`
-	Pools        []Pool        `json:"pools"`
+	Pools        []Pool        `json:"pools,omitempty"`
 }
 
 // Block is one IPv4 block of the cluster.
