@@ -17,11 +17,11 @@ An idle host met 10 ms, but the benchmarks omitted what a host does during a dep
 | DEL | 35, 53, 33; 1.05, 1.09, 1.10 | 8.8, 8.0, 7.4; **0.26, 0.25, 0.24** | 0.15 |
 | One allocation at the socket, against a80d4a5 | 0.53, 0.53, 0.56 | **0.68, 0.63, 0.74** | no slower |
 
-The burst of 500 ADDs needs 8 cores, which these runs lacked.
+The burst of 500 ADDs needs 8 cores. On 3 it overloads the floor too (a median of 339 ms), so it was not compared.
 
 The first row had worse runs too: 12.0 ms (1.79) against 567 ms during a peak of the machine's load, and 5.9 (1.35) and 8.4 (1.71) with a first version of the scenario. That version began each ADD when its DEL returned, so ours met a kernel that was still deleting the pair, and the floor's did not. Its rounds were also so short that 4c224661 had a median of 6 ms. Each ADD now begins 50 ms after its DEL.
 
-Each change by itself, since no two affect one row:
+Each change by itself. The figure for the alias is from a build whose first attempt at the next change still made one walk.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
