@@ -13,4 +13,6 @@
 | From the kill to the first answer, median; slowest | 3.5 s; 4.3 s | 1.4 s; 3.5 s |
 | From the open data directory to the socket | 1.1 s; 1.6 s | 0.4 s; 1.0 s |
 
+Two later runs, with other changes and other load on the machine, had medians of 3.0 and 1.5 s to the first answer.
+
 **Tests.** `TestPeersGetNoProcessorTimeBeforeTheSocketExists`, and `TestSlowStartDoesNotUseUpTheWaitForWitnesses` with the mutation `start-uses-up-witness-timeout`.

@@ -1,0 +1,66 @@
+# A daemon's fixed cost: wake-ups
+
+**Problem.** With 400 daemons on 6 cores, a steady daemon used 7.4 ms of CPU time a second, against a target of 2.5. Go's `sysmon` thread took 1.3 ms, waking it 0.3, the scheduler 1.2, and the links' reads and writes 1.9. The requests took 0.4.
+
+**Cause.** The runtime's source shows why one event costs several context switches:
+
+- Any ordinary system call wakes `sysmon`, which sleeps 20 µs and then goes back to its futex.
+- A timer wakes `sysmon` in the same way. It also wakes the poller twice, because `epoll`'s timeout is rounded down to milliseconds.
+- A stopped timer can stay in the heap, and still cause those wake-ups.
+
+## Changes
+
+Each row turns one change off in one executable: preset `fleet`, 40 daemons on one core with `GOMAXPROCS=1`, 25 s, tmpfs. Three such fleets ran at a time on a shared machine. Every run is listed.
+
+| Without | CPU per daemon, % of a core | Frames/s |
+|---|---|---|
+| Nothing | 0.31, 0.33, 0.29 | 8.7, 8.6, 8.6 |
+| One `timerfd` for the frequent timers, watched by the poller like a socket | 0.43, 0.46 | 8.6, 8.6 |
+| Raw system calls on links | 0.34, 0.40 | 8.9, 8.8 |
+| No heartbeat after another frame | 0.34 | 9.6 |
+| A common tick for periodic work and the history | 0.33, 0.32 | 8.7, 8.3 |
+| Timer slack for `sysmon` with one processor | 0.30, 0.34 | 8.7, 8.5 |
+| All five | 0.55, 0.60, 0.54 | 10.2, 9.8, 10.0 |
+
+The last three are within the noise at this load. The slack matters while a daemon is busy, because `sysmon` then polls every 70 µs. It would delay group commits with one processor, so a host with one CPU now runs two.
+
+Two more changes were not measured separately. A keeper appends a change count at once, and needs one timer instead of two. The leak collector, which took up to 0.25 ms/s, no longer copies every allocation of the last minute every 5 s.
+
+| `mass-failure`, 400 daemons on 6 cores, seed 8401, one run each | Needless refusals | Slowest, s | Frames/s | CPU, % |
+|---|---|---|---|---|
+| Before | 1,333 | 6.8 | 103 | 1.25 |
+| These changes and [N443](bug-n443-start-behind-peers.md) | 0 | 1.6 | 34 | 0.84 |
+| The same with the address history, later, under more load from other programs | 534 | 2.9 | 48 | 1.11 |
+| Also the new refill, rounds and waves | 0 | 1.6 | 24 | 0.76 |
+
+**Cost.** `sysmon` also preempts goroutines. While it sleeps, a long callback that makes no system call is not preempted. A second processor serves requests meanwhile, unless `GOMAXPROCS` is 1. The allocation log and the history are written up to 0.5 s after a request instead of 0.1 s.
+
+## A replica of 16,000 members
+
+One daemon with 8 member tables, the largest of 5,000 rows, and a /12 of over 300,000 ranges with random owners. It had no peer.
+
+| | |
+|---|---|
+| Live heap: member tables; with 268,000 ranges | 3.6 MB; 20 MB |
+| Start from a snapshot of 7.7 MB; peak resident memory in the next 3 s | 0.5 s; 52 MB |
+| A new epoch with all observers; merging 500 records | 2 to 3 ms; 2 ms |
+| A snapshot holds the event loop, before and after | 152 ms; 5 ms |
+
+A snapshot now copies the ring's buckets by reference on the event loop, and is encoded outside. Its buffer is reserved once, and written to the log and the mirror without a copy. The resident peak during a snapshot was not measured.
+
+## Not built
+
+**Fewer heartbeats.** They are 4.2 of a steady host's 11 frames a second, and about 0.7 of an idle one's 1.2 ms/s.
+
+- *TCP keepalive* shares its timeout with `TCP_USER_TIMEOUT`. At 1.5 s it allows one probe, which is never retransmitted, so one lost packet would end a link. It cannot detect a paused process either.
+- *Alternating heartbeats*, one per link and not one per direction, would halve them. But a one-way cut would take 5.5 s at one end instead of 3.5 s. The range in which a pause is detected is as wide as the period, so 5 to 7 s would become 3 to 7 s, which an overload reaches, or 5 to 9 s. A paused host delays its subtree's waves for that long.
+
+So each direction of a link costs half a frame a second, and the target of 6 needs fewer links than the present 11.6.
+
+**Fewer change counts.** They are 3.3 of those 11 frames: three for each change. Every batching widens the 250 ms in which an image can lack an allocation unnoticed, and one keeper instead of three fails with its host. An image that lacks only releases causes no duplicate, so their counts could wait. That would save about one frame a second, and needs the rule in the model first. A count already replaces its link's next heartbeat.
+
+**TLS resumption.** Handshakes were 3% of the CPU time of a mass failure.
+
+**One versioned record per host.** Only the endpoint is a host's own replaceable state. A count must stay near its host, other hosts write and save the joiners' entries, and a split report describes a domain. A common record would add a dissemination rule for each, beside the old messages that cluster version 4 needs.
+
+**One stall detector.** The detectors now share a tick, but measure different queues: the event loop's timers, the goroutines behind the socket, the disk and the machine. They were not merged.
