@@ -150,3 +150,57 @@ func TestHostOutsideAPoolHasNoMarketOfIt(t *testing.T) {
 	span, _ := user.Node.Replica.Plan().ToSpan(netip.MustParsePrefix(poolCIDR))
 	require.NoError(t, user.AllocateIn(block.NewSpan(span.First, span.First+1)).Wait().Err)
 }
+
+func TestHubAndDepotEachAllocateAllOfAPool(t *testing.T) {
+	for _, userSite := range []string{"hub-0", "depot-7"} {
+		t.Run(userSite, func(t *testing.T) {
+			cluster := simulator.NewForTest(t, simulator.Options{CIDR: "10.32.0.0/18"})
+			hostsBySite := map[string][]*simulator.Host{}
+			for index := range 3 {
+				hostsBySite[fmt.Sprint("hub-", index)] = cluster.AddHosts(fmt.Sprint("hub-", index), 12)
+			}
+			for index := range 16 {
+				hostsBySite[fmt.Sprint("depot-", index)] = cluster.AddHosts(fmt.Sprint("depot-", index), 1+index%3)
+			}
+			cluster.Bootstrap()
+			cluster.RunFor(10 * time.Second)
+			require.NoError(t, cluster.Hosts[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+			cluster.RunFor(30 * time.Second)
+			shares := countPoolFreeBySite(cluster)
+			t.Log(shares)
+			cluster.RunFor(time.Minute)
+			orderCount := cluster.SumCounters()["refill.rebalancing_orders_sent"]
+			cluster.RunFor(time.Minute)
+			require.Equal(t, orderCount, cluster.SumCounters()["refill.rebalancing_orders_sent"], "the shares do not settle")
+			for site, hosts := range hostsBySite {
+				require.GreaterOrEqual(t, shares[site], poolSize*len(hosts)/len(cluster.Hosts)/2, "%s in %v", site, shares)
+			}
+			for index := range poolSize {
+				require.NoError(t, hostsBySite[userSite][0].AllocateFrom(poolName).Wait().Err, "allocation %d", index)
+			}
+		})
+	}
+}
+
+func TestFirstStartInAPoolSurvivesTheLossOfItsMatchmakers(t *testing.T) {
+	for _, hostsPerSite := range []int{12, 80} {
+		t.Run(fmt.Sprint(hostsPerSite, " hosts per site"), func(t *testing.T) {
+			cluster := newPoolCluster(t, hostsPerSite, "")
+			cluster.RunFor(10 * time.Second)
+			// In site c, only the matchmakers have a market so far.
+			var matchmakers, others []*simulator.Host
+			for _, host := range cluster.Hosts[2*hostsPerSite:] {
+				if _, hasMarket := host.Node.Refill.EstimatePoolFreeCount(poolName); hasMarket {
+					matchmakers = append(matchmakers, host)
+				} else {
+					others = append(others, host)
+				}
+			}
+			require.Len(t, matchmakers, 3)
+			for index, lost := range matchmakers {
+				cluster.Isolate(lost)
+				require.NoError(t, others[index].AllocateFrom(poolName).Wait().Err, "without %d matchmakers", index+1)
+			}
+		})
+	}
+}

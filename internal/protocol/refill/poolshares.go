@@ -1,11 +1,14 @@
 package refill
 
 import (
-	"cmp"
 	"slices"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 )
+
+// spokeCollectorCount is how many roots may collect the same surplus at once: each parent of each of its matchmakers.
+const spokeCollectorCount = linkCount * linkCount
 
 // poolShares divides the free addresses of a named pool among the sites that may use it. As in the default pool, a
 // site's weight is its addresses in use plus its hosts' part of a quarter of the pool. But only some hosts report a
@@ -23,12 +26,25 @@ func newPoolShares(current *election, site string, sites siteTotals) poolShares 
 		shares.freeCount += shares.countFree(total)
 		shares.heldCount += shares.countHeld(total)
 	}
+	if len(current.epochs) > maxMeshedDomainCount {
+		// The totals omit the spokes, whose part of the pool counts as equally full.
+		size := float64(countUsable(current.host.State.Plan(), current.host.Pool))
+		shares.heldCount *= size / max(shares.freeCount+shares.heldCount, 1)
+		shares.freeCount = max(0, size-shares.heldCount)
+	}
 	for _, newest := range current.epochs {
 		if shares.isPermitted(newest.Domain) {
 			shares.hostCount += float64(current.countActive(newest.Domain))
 		}
 	}
 	return shares
+}
+
+// countUsable returns how many addresses of pool an ordinary request can get.
+func countUsable(plan *block.Plan, pool string) int {
+	reserved, static := plan.ListUnavailable()
+	return plan.CollectPoolOffsets(pool).CopyDifference(plan.CollectChangingOffsets()).
+		CopyDifference(reserved).CopyDifference(static).Count()
 }
 
 func (s poolShares) isPermitted(domain hostid.Domain) bool {
@@ -62,6 +78,14 @@ func (s poolShares) countSurplus(total inventory) int {
 	return min(total.Spare[0]/s.election.countReports(total.Domain), int(s.countFree(total)-s.computeTarget(total)))
 }
 
+// countSpokeSurplus is countSurplus for the group of one matchmaker of a spoke, which counts each host once.
+// It leaves a margin, because the spoke computes its target from other totals.
+func (s poolShares) countSpokeSurplus(group inventory) int {
+	site := group
+	site.HeldCount *= s.election.countReports(group.Domain)
+	return min(group.Spare[0], int(float64(group.FreeCount)-s.computeTarget(site)/rebalanceStartRatio))
+}
+
 // rebalancePool is rebalanceSpace for a named pool. A site has its share before any of its hosts uses the pool.
 func (b *balancer) rebalancePool() {
 	pool, domain := b.host.State.Plan().FindPool(b.host.Pool), b.election.domain
@@ -80,19 +104,30 @@ func (b *balancer) rebalancePool() {
 	// Only the default pool shows how many of the site's hosts run.
 	reportingCount := b.pool.base.reporter.findCurrentTotals().findInventory(domain).HostCount / b.election.base.countReports(domain)
 	target := shares.computeTarget(own)
-	b.isActive = shares.countFree(own) < ratio*target && b.sender.CanTrade() &&
-		b.hasQuorumWithout(b.election.countActive(domain)-reportingCount)
+	mayOrder := b.sender.CanTrade() && b.hasQuorumWithout(b.election.countActive(domain)-reportingCount)
+	b.isActive = mayOrder && shares.countFree(own) < ratio*target
+	sources := b.matchmaker.sources
+	// The other sites see a spoke's surplus only once a hub has it.
+	if spoke := sources.foreign.drawSource(nil, shares.countSpokeSurplus); spoke != nil && mayOrder {
+		b.sendOrder(spoke, (shares.countSpokeSurplus(spoke.inventory)+spokeCollectorCount-1)/spokeCollectorCount, 0)
+		return
+	}
 	if !b.isActive {
 		return
 	}
-	sources := b.matchmaker.sources
-	selected := cmp.Or(sources.sites.drawSource(nil, shares.countSurplus),
-		sources.parents.drawSource(nil, shares.countSurplus), sources.foreign.drawSource(nil, shares.countSurplus))
-	if selected == nil {
-		return
+	selected, surplus := sources.sites.drawSource(nil, shares.countSurplus), 0
+	if selected != nil {
+		surplus = shares.countSurplus(selected.inventory)
+	} else if selected = sources.parents.drawSource(nil, func(inventory) int { return 1 }); selected != nil {
+		// A parent stands for all hubs.
+		for _, hub := range sites {
+			if hub.Domain != domain {
+				surplus += max(0, int(shares.countFree(hub)-shares.computeTarget(hub)))
+			}
+		}
 	}
 	// The parts of the site's matchmakers add up exactly, so that even one address moves, and only once.
-	count, partCount := min(int(target-shares.countFree(own)), shares.countSurplus(selected.inventory)), len(b.election.peers)
+	count, partCount := min(int(target-shares.countFree(own)), surplus), len(b.election.peers)
 	if part := (count + partCount - 1 - index) / partCount; part > 0 {
 		b.sendOrder(selected, part, 0)
 	}
