@@ -67,6 +67,8 @@ type poolRole struct {
 	network *poolNetwork
 	// usedAt is the last time at which the host is known to have requested or held an address of the pool.
 	usedAt time.Duration
+	// basis is that of the balancer's last order, and has a negative freeCount before the first.
+	basis orderBasis
 }
 
 // findMarket returns nil if the host has no market of pool.
@@ -95,7 +97,7 @@ func (r *Refill) openMarket(pool string) *market {
 			opened.handleTopologyChange(0)
 		}
 	})
-	opened.pool = &poolRole{base: base, network: network, usedAt: env.DistantPast}
+	opened.pool = &poolRole{base: base, network: network, usedAt: env.DistantPast, basis: orderBasis{freeCount: -1}}
 	opened.balancer.pool, opened.demand.pool = opened.pool, opened.pool
 	// The allocator's count goes back to its own start, and includes the requests of earlier markets.
 	opened.demand.createdCount = host.ViewSpace().Counts().Created

@@ -204,3 +204,19 @@ func TestFirstStartInAPoolSurvivesTheLossOfItsMatchmakers(t *testing.T) {
 		})
 	}
 }
+
+func TestSharesOfATinyPoolSettle(t *testing.T) {
+	for seed := range uint64(40) {
+		cluster := simulator.New(simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"})
+		for index, site := range []string{"a", "b", "c"}[:2+seed%2] {
+			cluster.AddHosts(site, 1+(int(seed)/2+3*index)%5)
+		}
+		cluster.Bootstrap()
+		require.NoError(t, cluster.Hosts[0].AddPool(poolName, fmt.Sprintf("10.32.0.%d/%d", 64*(1+seed%3), 28+seed/20), "").Wait().Err)
+		cluster.RunFor(90 * time.Second)
+		counters := cluster.SumCounters()
+		require.Less(t, int(counters["membership.export_completed"]), 16, "seed %d", seed)
+		cluster.RunFor(5 * time.Minute)
+		require.Equal(t, counters["refill.exports_sent"], cluster.SumCounters()["refill.exports_sent"], "seed %d", seed)
+	}
+}
