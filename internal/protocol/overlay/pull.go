@@ -159,15 +159,18 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
-	isLazy := body.IsLazy && body.Flags&^p.state.Flags() == 0 && (l.nextPull == nil || l.nextPull.isLazy)
+	// No later wave would bring these.
+	isBehind := body.Flags&^p.state.Flags() != 0 || (l == p.tree.parent && !p.state.History().Includes(body.Head))
+	isLazy := body.IsLazy && !isBehind && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
 	next.isLazy, next.head, next.peerEnd = isLazy, body.Head, body.End
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	l.peerHead, l.heldWaves = body.Head, nil
 	var delay time.Duration
-	if body.IsLazy {
+	if isLazy && l != p.tree.parent {
 		delay = p.fetcher.selectLazyDelay(body.Epochs)
 	}
+	p.waves.followParent(l)
 	return p.fetcher.requireEpochs(l, body.Epochs, delay)
 }
 

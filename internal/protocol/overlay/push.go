@@ -81,7 +81,8 @@ func (p *pusher) handleRoleChange(l *link) {
 	if l.isLazy {
 		p.scheduleFlush(l, p.environment.Now()+lazySummaryInterval)
 	} else {
-		p.sendSummary(l)
+		// A child needs only the head. The uncovered changes will reach it in a wave.
+		p.sendSummaryAs(l, l.isChild)
 	}
 }
 
@@ -185,7 +186,9 @@ func (p *pusher) flushLink(l *link) (hasSent bool) {
 	}
 }
 
-func (p *pusher) sendSummary(l *link) {
+func (p *pusher) sendSummary(l *link) { p.sendSummaryAs(l, l.isLazy) }
+
+func (p *pusher) sendSummaryAs(l *link, isLazy bool) {
 	p.sendDeltas(l)
 	l.hasSummary, l.describedCount, l.describedEnd = true, p.changeCount, p.state.History().End()
 	l.announcedCluster, l.sentHead = p.getCluster(), p.waves.getHead().ID
@@ -202,7 +205,7 @@ func (p *pusher) sendSummary(l *link) {
 	}
 	l.announcedEpochs = p.state.AllEpochs()
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
-		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: numbers, Digest: p.state.Ring().Digest(), IsLazy: l.isLazy,
+		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: numbers, Digest: p.state.Ring().Digest(), IsLazy: isLazy,
 		Head: l.sentHead, End: l.describedEnd,
 	}))
 }

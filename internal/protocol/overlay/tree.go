@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -11,8 +12,8 @@ import (
 )
 
 // The gossip links form one spanning tree around the connected host with the least Node, preferably
-// of a hub. The tree enters each site once, so a wave crosses one link into it, and is breadth-first
-// inside the site. The other links are lazy: they carry only summaries.
+// of a hub. The tree enters a site over links from the nearest site, and is about breadth-first
+// inside it. The other links are lazy: they carry only summaries.
 //
 // Convergence does not depend on the tree being right. A link is lazy only while
 // both ends name the same root, and then each has a chain of parents to that root.
@@ -20,23 +21,30 @@ import (
 const (
 	// maxTreeDepth and maxTreeDistance end a loop of parents, around which one of the two keeps rising.
 	maxTreeDepth, maxTreeDistance = 24, 12
+	// minDepthGain is the least gain for which a host replaces a working parent.
+	minDepthGain = 2
 	// treeUpdateInterval is the least time between two evaluations.
 	treeUpdateInterval = 5 * time.Millisecond
-	// localHoldDown is how long a host that has lost its path to the root adopts no other, so that its former
-	// descendants stop advertising the lost one. remoteHoldDown applies to a longer path to that root through another site.
-	localHoldDown, remoteHoldDown = 50 * time.Millisecond, time.Second
-	// graftDelay is how long a link stays lazy although its ends name different roots. It exceeds remoteHoldDown.
+	// holdDown is how long a host that has lost its path to the root adopts no other, so that its former
+	// descendants stop advertising the lost one.
+	holdDown = 50 * time.Millisecond
+	// For stretchDuration after its position has become worse, a host accepts no longer path to the same root, and at most
+	// maxDepthStretch more depth. That ends the loops that still advertise a lost root, which would count up to the limits.
+	stretchDuration, maxDepthStretch = 1500 * time.Millisecond, 2
+	// The least of 16,384 node IDs has about electionStepCount leading zeros.
+	electionStep, electionStepCount = 50 * time.Millisecond, 14
+	// attachDelay is how long a new link of the tree stays lazy. During an election most last shorter, and then cost no pull.
+	attachDelay = 200 * time.Millisecond
+	// graftDelay is how long a link stays lazy although its ends name different roots. It exceeds stretchDuration.
 	graftDelay = 2 * time.Second
 )
 
-// treePath is the path from the root to a site. All hosts of a site that are connected to each other agree on it.
+// treePath is the path from the root to a site.
 type treePath struct {
 	Root        hostid.Node `cbor:"1,keyasint"`
 	IsSpokeRoot bool        `cbor:"4,keyasint,omitempty"`
 	// Distance counts each link from a hub once, and each link from a spoke twice.
 	Distance uint8 `cbor:"5,keyasint,omitempty"`
-	// Entry is the host of the site whose parent is in another site, or 0 in the root's site.
-	Entry hostid.Node `cbor:"6,keyasint,omitempty"`
 }
 
 func (p treePath) compare(other treePath) int {
@@ -46,7 +54,7 @@ func (p treePath) compare(other treePath) int {
 		}
 		return -1
 	}
-	return cmp.Or(cmp.Compare(p.Root, other.Root), cmp.Compare(p.Distance, other.Distance), cmp.Compare(p.Entry, other.Entry))
+	return cmp.Or(cmp.Compare(p.Root, other.Root), cmp.Compare(p.Distance, other.Distance))
 }
 
 // treeNotice is a host's position in the tree.
@@ -68,8 +76,8 @@ type treeState struct {
 	sentNotice, peerNotice treeNotice
 	// At most one of isLazy and isChild is true. With neither, the link leads to the parent or to another tree.
 	isLazy, isChild bool
-	// graftAt, unless 0, is when a lazy link to another tree stops being lazy.
-	graftAt time.Duration
+	// attachAt and graftAt, unless 0, are when a lazy link stops being lazy, as a link of the tree or to another tree.
+	attachAt, graftAt time.Duration
 }
 
 // pushTree selects the host's parent, and the links that are lazy. Below replica.FeatureWaves it is idle, and every link pushes.
@@ -85,9 +93,11 @@ type pushTree struct {
 	parent    *link
 	position  treeNotice
 	updatedAt time.Duration
-	// lostPath is the best path that the host has had within remoteHoldDown before lostAt.
-	lostPath treePath
-	lostAt   time.Duration
+	// lostAt is when the host last lost its path.
+	lostAt time.Duration
+	// former is the position that limits the next ones until stretchEnd.
+	former     treeNotice
+	stretchEnd time.Duration
 }
 
 func (t *pushTree) handleNotice(l *link, notice *treeNotice) error {
@@ -116,7 +126,8 @@ func (t *pushTree) updateTree() {
 			l.sentNotice = notice
 			t.links.sendFrame(l, encodeFrame(frameTreeNotice, notice))
 		}
-		isLazy, isChild := t.shouldBeLazy(l), l.peerNotice.IsChild && l != t.parent
+		isLazy := t.shouldBeLazy(l)
+		isChild := !isLazy && l.peerNotice.IsChild && l != t.parent
 		if isLazy != l.isLazy || isChild != l.isChild {
 			l.isLazy, l.isChild = isLazy, isChild
 			t.handleRoleChange(l)
@@ -133,36 +144,48 @@ func (t *pushTree) computePosition(l *link, layout *hubs.Layout) (position treeN
 		return position, false
 	}
 	position.treePath = notice.treePath
-	if l.peer.Site == t.self.Site {
+	switch {
+	case l.peer.Site == t.self.Site:
 		position.Depth = notice.Depth + 1
-		return position, notice.Entry != t.self.Node
-	}
-	position.Distance, position.Entry = notice.Distance+1, t.self.Node
-	if !layout.IsHub(l.peer.Site) {
+	case layout.IsHub(l.peer.Site):
 		position.Distance++
+	default:
+		position.Distance += 2
 	}
-	return position, true
+	isStretched := cmp.Or(cmp.Compare(position.Distance, t.former.Distance), cmp.Compare(position.Depth, t.former.Depth+maxDepthStretch)) > 0
+	return position, position.Root != t.former.Root || !isStretched
 }
 
 // isAdoptable reports whether the peer of l, which offers position, is unlikely to be a former descendant.
 func (t *pushTree) isAdoptable(l *link, position treeNotice) bool {
 	isLocal, sinceLoss := l.peer.Site == t.self.Site, t.updatedAt-t.lostAt
 	switch {
-	case sinceLoss < localHoldDown:
+	case sinceLoss < t.computeHoldDown(position.Root):
+		t.task.ScheduleWithin(t.computeHoldDown(position.Root) - sinceLoss)
 		return false
 	case isLocal && position.treePath == t.position.treePath:
 		// A neighbor that is no deeper can replace a lost parent at once.
 		return cmp.Or(cmp.Compare(l.peerNotice.Depth, t.position.Depth), cmp.Compare(l.peer.Node, t.self.Node)) < 0
-	case !isLocal && sinceLoss < remoteHoldDown && position.Root == t.lostPath.Root:
-		return position.Distance <= t.lostPath.Distance
 	default:
 		return true
 	}
 }
 
+// computeHoldDown returns the time from the loss of a path until the host adopts one to root. A new root waits
+// one electionStep longer for each doubling of its Node, so most hosts adopt only the winner of an election.
+func (t *pushTree) computeHoldDown(root hostid.Node) time.Duration {
+	if root == t.former.Root {
+		return holdDown
+	}
+	return holdDown + electionStep*time.Duration(max(0, electionStepCount-bits.LeadingZeros64(uint64(root))))
+}
+
 // selectParent keeps the parent unless another neighbor offers a nearer position.
 func (t *pushTree) selectParent() {
 	layout := hubs.ComputeLayout(t.state.ListPeerEpochs())
+	if t.updatedAt >= t.stretchEnd {
+		t.former = t.position
+	}
 	var parent *link
 	best := treeNotice{treePath: treePath{Root: t.self.Node, IsSpokeRoot: !layout.IsHub(t.self.Site)}}
 	if t.parent != nil {
@@ -171,38 +194,57 @@ func (t *pushTree) selectParent() {
 		}
 	}
 	for _, l := range t.links.gossip {
-		if position, isPossible := t.computePosition(l, layout); isPossible && position.isNearerThan(best) && t.isAdoptable(l, position) {
+		position, isPossible := t.computePosition(l, layout)
+		if !isPossible || !position.isNearerThan(best) || !t.isAdoptable(l, position) {
+			continue
+		}
+		// A new parent costs a pull, and a further link into a spoke another copy of each wave.
+		isSmallGain := position.Depth+minDepthGain > best.Depth || (l.peer.Site != t.self.Site && !layout.IsHub(t.self.Site))
+		if parent == nil || parent != t.parent || position.treePath != best.treePath || !isSmallGain {
 			parent, best = l, position
 		}
 	}
 	if parent != t.parent {
 		t.countEvent("overlay.parents_changed")
 	}
-	if previous := t.position.treePath; previous.Root != 0 && best.compare(previous) > 0 {
-		if t.updatedAt-t.lostAt >= remoteHoldDown || previous.compare(t.lostPath) < 0 {
-			t.lostPath = previous
-		}
+	if t.position.Root != 0 && best.compare(t.position.treePath) > 0 {
 		t.lostAt = t.updatedAt
 	}
+	if t.position.Root != 0 && t.position.isNearerThan(best) && t.updatedAt >= t.stretchEnd {
+		t.stretchEnd = t.updatedAt + stretchDuration
+	}
 	t.parent, t.position = parent, best
-	for _, holdDown := range [...]time.Duration{localHoldDown, remoteHoldDown} {
-		if remaining := t.lostAt + holdDown - t.updatedAt; remaining > 0 {
-			t.task.ScheduleWithin(remaining)
-		}
+	if remaining := t.stretchEnd - t.updatedAt; remaining > 0 {
+		t.task.ScheduleWithin(remaining)
 	}
 }
 
 func (t *pushTree) shouldBeLazy(l *link) bool {
 	isTreeLink, isSameTree := l == t.parent || l.peerNotice.IsChild, l.peerNotice.Root == t.position.Root
-	if isSameTree || isTreeLink || !l.isLazy {
-		l.graftAt = 0
-		return isSameTree && !isTreeLink
+	if !isTreeLink || !l.isLazy {
+		l.attachAt = 0
 	}
-	l.graftAt = cmp.Or(l.graftAt, t.updatedAt+graftDelay)
-	if t.updatedAt >= l.graftAt {
+	if isSameTree || !l.isLazy {
+		l.graftAt = 0
+	}
+	switch {
+	case !l.isLazy || (isSameTree && !isTreeLink):
+		return isSameTree && !isTreeLink
+	case isTreeLink:
+		return t.awaitDeadline(&l.attachAt, attachDelay)
+	case t.awaitDeadline(&l.graftAt, graftDelay):
+		return true
+	default:
 		t.countEvent("overlay.links_grafted")
 		return false
 	}
-	t.task.ScheduleWithin(l.graftAt - t.updatedAt)
-	return true
+}
+
+// awaitDeadline starts a deadline that is 0 with delay, and reports whether it is still ahead.
+func (t *pushTree) awaitDeadline(deadline *time.Duration, delay time.Duration) bool {
+	*deadline = cmp.Or(*deadline, t.updatedAt+delay)
+	if t.updatedAt < *deadline {
+		t.task.ScheduleWithin(*deadline - t.updatedAt)
+	}
+	return t.updatedAt < *deadline
 }

@@ -167,7 +167,7 @@ func TestLazyLinkPushesWhileItsEndsStayInDifferentTrees(t *testing.T) {
 	f.runUntil(time.Second, "convergence", f.isConverged)
 }
 
-func TestTreeEntersEachSiteOnceAndHasItsRootInAHub(t *testing.T) {
+func TestTreeEntersEachSpokeOnceAndHasItsRootInAHub(t *testing.T) {
 	t.Parallel()
 	for randomSeed := range uint64(3) {
 		f := startCluster(t, randomSeed, fleetCIDR, slices.Concat([]int{30, 20}, slices.Repeat([]int{5}, 20))...)
@@ -177,7 +177,33 @@ func TestTreeEntersEachSiteOnceAndHasItsRootInAHub(t *testing.T) {
 				entryCounts[current.peer.Site]++
 			}
 		}
-		assert.Equal(t, slices.Repeat([]int{1}, 22), slices.Collect(maps.Values(entryCounts)))
+		delete(entryCounts, "a")
+		delete(entryCounts, "b")
+		assert.Equal(t, slices.Repeat([]int{1}, 20), slices.Collect(maps.Values(entryCounts)))
 		assert.Contains(t, []string{"a", "b"}, f.findRoot().peer.Site)
+	}
+}
+
+// measureElection returns the frames and the changes of a parent per host, until the tree has settled after action.
+func (f *fleet) measureElection(action func()) (frameCount, parentCount float64) {
+	clear(f.counters)
+	traffic := f.measureTraffic(func() {
+		action()
+		f.runFor(2 * settleTime)
+	})
+	return float64(traffic.Frames) / float64(len(f.hosts)), float64(f.counters["overlay.parents_changed"]) / float64(len(f.hosts))
+}
+
+func TestLossAndReturnOfTheRootCostFewFrames(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(3) {
+		f := startCluster(t, randomSeed, fleetCIDR, 150, 100, 50)
+		f.network.CPUShare = 0.02
+		root := f.findRoot()
+		for _, action := range []func(){func() { f.killHosts(root) }, func() { f.startHosts(root) }} {
+			frameCount, parentCount := f.measureElection(action)
+			assert.Less(t, frameCount, 35.0)
+			assert.Less(t, parentCount, 3.0)
+		}
 	}
 }

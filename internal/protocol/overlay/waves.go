@@ -180,6 +180,13 @@ func (w *waveRelay) announceHead(head replica.WaveID) {
 	w.relayWave(&replica.Wave{Base: head, ID: head}, 0)
 }
 
+// followParent adopts the newest wave of the peer of l, if that is the parent and the ring includes that wave.
+func (w *waveRelay) followParent(l *link) {
+	if l == w.tree.parent && l.peerHead != 0 && l.peerHead != w.head && w.state.History().Includes(l.peerHead) {
+		w.announceHead(l.peerHead)
+	}
+}
+
 func (w *waveRelay) handleWave(l *link, body *push) error {
 	l.heldWaves = append(l.heldWaves, body)
 	if l == w.tree.parent {
@@ -191,9 +198,7 @@ func (w *waveRelay) handleWave(l *link, body *push) error {
 // mergeHeldWaves runs after each wave and each pull of l. A wave that it cannot merge becomes a pull.
 func (w *waveRelay) mergeHeldWaves(l *link) error {
 	for !l.isClosed {
-		if l == w.tree.parent && l.peerHead != 0 && l.peerHead != w.head && w.state.History().Includes(l.peerHead) {
-			w.announceHead(l.peerHead)
-		}
+		w.followParent(l)
 		if len(l.heldWaves) == 0 {
 			break
 		}
