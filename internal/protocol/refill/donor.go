@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/ownership"
 	"ringlet/internal/protocol/refill/transfer"
 )
@@ -177,7 +178,14 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 		// Neither the recipient nor its matchmaker need know yet that it is suspended.
 		reply(result{ExportCount: received.Count, IsSuspended: true})
 	}
-	d.transferOffsets(offsets, received.Recipient, received.Count, isExport, reply)
+	d.transferOffsets(offsets, received.Recipient, received.Count, isExport, func(answer result) {
+		recipient := received.Recipient.ID.Node
+		if _, isLinked := d.host.Network.FindLinkedPeer(recipient); isLinked && received.HasWaiters && !answer.Grant.IsEmpty() {
+			// Each matchmaker on the way back may hold the result until a sync of its own log ends.
+			d.host.Network.Send(recipient, messaging.KindGrant, answer.Grant)
+		}
+		reply(answer)
+	})
 }
 
 // transferOffsets transfers offsets, and settles settledCount with its last result.

@@ -163,7 +163,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		// Urgent demand does not wait for an export while the site has reserves.
 		if urgentCount -= pending.countAwaited(); !pending.isUrgent {
 			urgentCount += pending.exportCount
-		} else if r.host.IsEligible() && r.host.Now() >= r.localRetryAt {
+		} else if r.mayRepeatInSite() {
 			urgentCount += pending.exportCount
 			urgentExportCount += pending.exportCount
 		}
@@ -195,6 +195,12 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 	}
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
 	return r.limitOrder(sized, need), localOrderCount
+}
+
+// mayRepeatInSite reports whether a grant of the site's reserves could arrive well before a pending export.
+// While grants are slow, such an order would only add to the overload.
+func (r *requester) mayRepeatInSite() bool {
+	return r.host.IsEligible() && r.host.Now() >= r.localRetryAt && r.budget.latency < exportTimeout/8
 }
 
 // limitOrder reduces a large urgent order by the unsettled orders, which under overload are filled
@@ -242,6 +248,9 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	matchmaker, sendAt := r.selectMatchmaker(), r.retryAt
 	switch {
 	case sized.Count == 0 || localOrderCount >= maxLocalOrderCount || (sized.UrgentCount == 0 && r.needsEvent):
+		return env.DistantFuture
+	case matchmaker == r.topology.self && len(r.spans) == 0 && r.host.Network.IsResuming() && !r.topology.isInSmallSite():
+		// The links to the matchmakers are being opened, and a search would only delay them.
 		return env.DistantFuture
 	case sized.UrgentCount > 0 && matchmaker == r.refusedBy:
 		sendAt = r.urgentRetryAt

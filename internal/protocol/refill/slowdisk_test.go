@@ -55,3 +55,12 @@ func TestDiskThatHangsJustAfterAnOrderLeavesThePeersTheirSpace(t *testing.T) {
 		knownbug.ExpectFailure(t, "N89", violation, "starts were refused beside the addresses that")
 	})
 }
+
+// On these seeds, the matchmakers on the way back are donors too.
+func TestGrantForAWaitingRequestWaitsForNoSyncOfAMatchmaker(t *testing.T) {
+	for _, seed := range []uint64{106, 171} {
+		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/23"}, 4)
+		fillEvenly(t, cluster)
+		require.Zero(t, startBurstOnSlowDisks(cluster, 350*time.Millisecond), "seed %d", seed)
+	}
+}

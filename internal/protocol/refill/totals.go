@@ -41,7 +41,7 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 		})
 	e.site = newPublisher(host, siteTiming, func() []inventory { return []inventory{limitToExports(sources.sumSite())} },
 		func(current []inventory) int { return e.sendSum(scopeSite, current[0], e.listRecipients(scopeSite)...) })
-	e.fleet = newPublisher(host, siteTiming, func() []inventory { return e.buildSiteTotals() }, func(current []inventory) int {
+	e.fleet = newPublisher(host, totalsTiming, func() []inventory { return e.buildSiteTotals() }, func(current []inventory) int {
 		return e.sendTotals(current, slices.Concat(sources.hosts.listReporting(), sources.leaves.listReporting(), sources.foreign.listReporting())...)
 	})
 	return e
