@@ -74,10 +74,10 @@ All figures are simulated. The latency is that of the last start; its deadline i
 
 No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames instead of 14.3 with 8 round trips for both; the cause was not found. On 1% of a core, 3 of 9 unchanged runs and 4 of 9 with 16 round trips ended because a request had no answer within 2 s.
 
+**The searches are gone.** That left one of 7,200 seeds (3652), and 18 of 100 seeds on which all hosts had had recent starts. Both had one cause: a waiting host searched because time had passed. Matchmakers now know all space, and a full block without a fault has a flood at most every 10 s per site; see [matchmakers-know-all-space.md](matchmakers-know-all-space.md). `TestStartAmongBusyHostsThatAllOrderIsServed` passes on its 128 seeds.
+
 **Still open.**
 
-- One of 7,200 seeds still refuses that start: 3652 at cluster version 4, as of 696a3541. The first result took 136 ms, so the search waited only for the limit of 350 ms. It then probed four members, 14 ms before the grant was sent to it. A higher limit for the search is the next attempt. The samples do not separate the chosen variant from the one that refused 2 of 6,000. In one of those, the donor was 3.6 s behind on queries; in the other, it was busy with a quorum write. Both hosts then probed members too. At this rate, about one change of a message in 20 selects a failing seed among the 384 that the tests assert.
-- If the hosts have had recent starts, all of them order the released addresses at once. A start 2 s later is then refused on 18 of 100 seeds, and on 19 without the fix. We guessed that dials cause this, but there were none. On one traced seed the donor was a matchmaker, and fell 1 s behind on totals, reports, orders and probes.
 - After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6.
 
 **Variants with 1,800 daemons.** One idle machine with 32 cores ran `waves-75`, seed 8402, until just after the end of its load. The runs were interrupted, and their histories gave no count of refusals. Runs 1 and 6 are commit aba4f08.
@@ -91,6 +91,6 @@ No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames 
 
 Run 3 alone was still saturated at its end, so those two fixes stay. Postponing halved the pulls, but did not measurably shorten the overload, and would suspend the repair of missed records for as long as it lasts. It is not in the product. The change counts cause much of the overload, but they expose restored snapshots, and so prevent duplicates.
 
-**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt`, `TestOverloadEndsWithTheSearchesOnEverySeed` (`-overload-seed-end` adds seeds) and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated` and `TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch` cover the accepted orders. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failures are `TestOverloadedHostsPullLittleMoreThanWhatTheyLack` and `TestStartAmongBusyHostsThatAllOrderIsServed`.
+**Test.** `TestOverloadEndsWithTheSearchesThatCauseIt`, `TestOverloadEndsWithTheSearchesOnEverySeed` (`-overload-seed-end` adds seeds) and `TestLateHostDropsOnlySearchesAndOnlyBriefly`. `TestOrderThatASlowMatchmakerHasAcceptedIsNotRepeated` and `TestOrderThatASlowMatchmakerHasAcceptedCausesNoSearch` cover the accepted orders. `TestOverloadWithoutAFaultCausesFewPulls`, `TestAuditOfAPeerThatIsSecondsAheadFetchesOnlyASample` and `TestAuditFindsManyHiddenRecordsAfterASample` cover the pulls. The expected failure is `TestOverloadedHostsPullLittleMoreThanWhatTheyLack`.
 
 **Cost.** A search misses a donor if every path to it leads through a late host. A busy host retries later after a paused donor, and searches later or not at all while its matchmakers keep accepting orders slowly. Under overload, a paused parent delays its subtree for up to 7 s. A record that a wrong vector entry hides can stay hidden from the audit for as long as the overload lasts; `recover` still compares hashes first.

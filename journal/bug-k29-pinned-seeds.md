@@ -20,6 +20,8 @@ On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.
 
 Applying the limits to the mean of 10 seeds made the test pass, but weaker. The limits for each seed are now an expected failure, which seed 2 triggers. The test also requires that no host could return another range.
 
+**Since then.** With the changes of [few-free-addresses.md](few-free-addresses.md), none of 200 seeds exceeded a limit, so the test asserts both for each of its 10 seeds. Which change did that was not traced, and the rules that leave such ranges are the same.
+
 **Failed attempt.** With returns down to 80% of a site's target share instead of 90%, all of 300 seeds met both limits. But an idle fleet could then move space without end ([N426](bug-n426-endless-returns.md)), so that was undone.
 
 ## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, fixed
