@@ -10,6 +10,8 @@ const (
 	// burst until a request waits, so that the host can pass paused donors before it runs out.
 	minOrderTimeout = 100 * time.Millisecond
 	minHedgeTimeout = 15 * time.Millisecond
+	// relaxedOrderTimeout applies while the host's space outlasts it.
+	relaxedOrderTimeout = time.Second
 	// exportTimeout covers a round trip to another site and a quorum write. It also
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond
@@ -33,6 +35,8 @@ type retryBudget struct {
 	hasWaiters bool
 	// mayHedge allows timeouts below minOrderTimeout.
 	mayHedge bool
+	// isRelaxed allows relaxedOrderTimeout.
+	isRelaxed bool
 }
 
 func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
@@ -43,6 +47,9 @@ func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
 			base = minHedgeTimeout
 		}
 		timeout = min(timeout, time.Duration(float64(max(base, 3*b.latency))*math.Pow(1.5, b.timeoutScore)))
+	}
+	if b.isRelaxed {
+		timeout = relaxedOrderTimeout
 	}
 	if b.hasWaiters {
 		return timeout

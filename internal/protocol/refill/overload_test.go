@@ -18,6 +18,8 @@ import (
 
 var overloadSeedEnd = flag.Uint64("overload-seed-end", 384, "exclusive end of the seeds of TestOverloadEndsWithTheSearchesOnEverySeed")
 
+var busySeedCount = flag.Uint64("busy-seed-count", 128, "number of seeds of TestStartAmongBusyHostsThatAllOrderIsServed")
+
 // enqueueRequest bypasses the simulator's limit of 2 s, which a saturated event loop misses.
 func enqueueRequest(cluster *simulator.Cluster, host *simulator.Host, done func(error)) {
 	request := refill.Request{Request: allocator.Request{ID: cluster.Now().String()}, Deadline: cluster.Now() + refill.RequestTimeout}
@@ -71,7 +73,7 @@ func TestOverloadEndsWithTheSearchesOnEverySeed(t *testing.T) {
 
 // The hosts have had recent starts, so all of them order the released addresses at once.
 func TestStartAmongBusyHostsThatAllOrderIsServed(t *testing.T) {
-	for seed := range uint64(128) {
+	for seed := range *busySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 8, 8, 8)

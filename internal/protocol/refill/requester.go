@@ -108,6 +108,7 @@ func (r *requester) postponeReserve() {
 // time at which it must run again. timerDelay is how late this run is.
 func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.Duration {
 	r.budget.hasWaiters = need.waiterCount > 0
+	r.budget.isRelaxed = need.urgentCount <= 0 && need.freeCount >= r.demand.rates.predictCount(relaxedOrderTimeout)
 	r.budget.mayHedge = need.waiterCount == 0 && need.isFastBurst
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount

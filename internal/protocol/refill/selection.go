@@ -3,6 +3,7 @@ package refill
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/refill/transfer"
@@ -32,8 +33,8 @@ func newSourceTables(host *transfer.Host) *sourceTables {
 }
 
 // sumGroup returns the sum of the sources below the matchmaker.
-func (t *sourceTables) sumGroup() inventory {
-	total, leaves, foreign := t.hosts.sumInventories(), t.leaves.sumInventories(), t.foreign.sumInventories()
+func (t *sourceTables) sumGroup(minSilence time.Duration) inventory {
+	total, leaves, foreign := t.hosts.sumInventories(minSilence), t.leaves.sumInventories(minSilence), t.foreign.sumInventories(minSilence)
 	// A leaf reports to linkCount roots, whose sums together must count each host as often as without leaves.
 	leaves.HostCount, leaves.HeldCount, leaves.FreeCount = leaves.HostCount/linkCount, leaves.HeldCount/linkCount, leaves.FreeCount/linkCount
 	total.addInventory(&leaves)
@@ -42,15 +43,15 @@ func (t *sourceTables) sumGroup() inventory {
 	return total
 }
 
-func (t *sourceTables) sumSite() inventory {
-	total, others := t.sumGroup(), t.groups.sumInventories()
+func (t *sourceTables) sumSite(minSilence time.Duration) inventory {
+	total, others := t.sumGroup(minSilence), t.groups.sumInventories(minSilence)
 	total.addInventory(&others)
 	return total
 }
 
 // countCovered returns the number of active hosts whose addresses the matchmaker can order.
 func (t *sourceTables) countCovered() int {
-	total, counts := t.sumSite().CoveredCount, map[hostid.Domain]int{}
+	total, counts := t.sumSite(0).CoveredCount, map[hostid.Domain]int{}
 	for _, known := range t.sites.sources {
 		if previousCount := counts[known.Domain]; known.CoveredCount > previousCount && !t.sites.isSilent(known, t.sites.host.Now()) {
 			total, counts[known.Domain] = total+known.CoveredCount-previousCount, known.CoveredCount
@@ -61,7 +62,7 @@ func (t *sourceTables) countCovered() int {
 
 // buildSiteTotals takes each site's inventory from the sum, counterpart or entry of inherited that knows the most hosts.
 func (t *sourceTables) buildSiteTotals(inherited siteTotals) siteTotals {
-	sites := append(siteTotals{t.sumSite()}, inherited...)
+	sites := append(siteTotals{t.sumSite(0)}, inherited...)
 	for _, known := range t.sites.sources {
 		sites = append(sites, known.inventory)
 	}
@@ -77,9 +78,9 @@ func (t *sourceTables) buildSiteTotals(inherited siteTotals) siteTotals {
 // selectSource returns the preferred source for requested, or nil, and the count and
 // size class to order from it. Only urgent demand takes reserves, and it ignores the reuse delay.
 func (t *sourceTables) selectSource(requested order, excluded []*source) (selected *source, count, class int) {
-	own, others := t.sumGroup(), inventory{}
+	own, others := t.sumGroup(0), inventory{}
 	if requested.Scope > scopeGroup {
-		others = t.groups.sumInventories()
+		others = t.groups.sumInventories(0)
 	}
 	if selected = t.selectRicherSite(requested, siteTotals{own, others}.sumInventories()); selected != nil {
 		return selected, selected.Spare[0] / linkCount, requested.MinClass
@@ -119,7 +120,7 @@ func (t *sourceTables) selectParent(requested order) *source {
 	if selected == nil {
 		selected = t.parents.sources[t.parents.host.Random.IntN(len(t.parents.sources))]
 	}
-	isRicher := selected.computeMeanFree() > t.sumSite().computeMeanFree()
+	isRicher := selected.computeMeanFree() > t.sumSite(0).computeMeanFree()
 	if selected.isForeign() && (requested.IsLocal || (requested.UrgentCount == 0 && !isRicher)) {
 		return nil
 	}
@@ -178,7 +179,7 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 // selectSite draws another site. Demand that is not urgent takes only spare
 // addresses, from a site that has more free ones per host than the own.
 func (t *sourceTables) selectSite(requested order, excluded []*source) (*source, int) {
-	class, ownMeanFree := 0, t.sumSite().computeMeanFree()
+	class, ownMeanFree := 0, t.sumSite(0).computeMeanFree()
 	if requested.RequiredCount == 0 {
 		class = requested.MinClass
 	}

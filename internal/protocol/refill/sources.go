@@ -100,10 +100,11 @@ func (t *sourceTable) isSilent(known *source, now time.Duration) bool {
 	return now >= known.expiresAt || now-known.orderedAt >= max(minHedgeTimeout*4/5, 3*t.latency)
 }
 
-func (t *sourceTable) sumInventories() inventory {
+// sumInventories omits the offers of the sources that have been silent for at least minSilence.
+func (t *sourceTable) sumInventories(minSilence time.Duration) inventory {
 	total, silent, now := inventory{Domain: t.host.Member.Self().Domain}, inventory{}, t.host.Now()
 	for _, known := range t.sources {
-		if t.isSilent(known, now) {
+		if now >= known.expiresAt || t.isSilent(known, now-minSilence) {
 			silent.addInventory(&known.inventory)
 		} else {
 			total.addInventory(&known.inventory)

@@ -2,11 +2,16 @@ package refill
 
 import (
 	"slices"
+	"time"
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
 )
+
+// publishedSilence is how long a source must be silent to drop out of the published sums. Under
+// overload every source is silent for a while, and each such change would cost a round of reports.
+const publishedSilence = time.Second
 
 // totalsExchange keeps a matchmaker's tables current, and sends their sums on: the group's to its
 // parents and the site's other roots, the site's to other sites, and the totals of all sites down.
@@ -31,15 +36,15 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 	}
 	e.parents = newReporter(host, shared.parentLinks, scopeChild, siteTiming, func() inventory {
 		if shared.role == roleSpoke {
-			return limitToExports(sources.sumGroup())
+			return limitToExports(sources.sumGroup(publishedSilence))
 		}
-		return sources.sumGroup()
+		return sources.sumGroup(publishedSilence)
 	})
-	e.group = newPublisher(host, groupTiming, func() []inventory { return []inventory{sources.sumGroup()} },
+	e.group = newPublisher(host, groupTiming, func() []inventory { return []inventory{sources.sumGroup(publishedSilence)} },
 		func(current []inventory) int {
 			return e.sendSum(scopeGroup, current[0], e.listRecipients(scopeGroup)...)
 		})
-	e.site = newPublisher(host, siteTiming, func() []inventory { return []inventory{limitToExports(sources.sumSite())} },
+	e.site = newPublisher(host, siteTiming, func() []inventory { return []inventory{limitToExports(sources.sumSite(publishedSilence))} },
 		func(current []inventory) int { return e.sendSum(scopeSite, current[0], e.listRecipients(scopeSite)...) })
 	e.fleet = newPublisher(host, totalsTiming, func() []inventory { return e.buildSiteTotals() }, func(current []inventory) int {
 		return e.sendTotals(current, slices.Concat(sources.hosts.listReporting(), sources.leaves.listReporting(), sources.foreign.listReporting())...)
