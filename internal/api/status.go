@@ -83,7 +83,9 @@ type Site struct {
 	MemberCount      int    `json:"member_count"`
 	UnreachableCount int    `json:"unreachable_count"`
 	OwnedCount       int    `json:"owned_count"`
-	// FreeEstimate comes from the matchmakers. It is a few seconds old, and 0 for an unreachable site.
+	// PooledCount is the part of OwnedCount that is in pools, and not in StrandedCount.
+	PooledCount int `json:"pooled_count,omitempty"`
+	// FreeEstimate comes from the matchmakers, and omits the pools. It is a few seconds old, and 0 for an unreachable site.
 	FreeEstimate int `json:"free_estimate"`
 	// IsFreeUnknown means that the free counts of most of the site's hosts are missing, as during a split.
 	IsFreeUnknown bool `json:"free_unknown,omitempty"`

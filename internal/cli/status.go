@@ -110,7 +110,7 @@ func printSites(text *printer, sites []api.Site) {
 
 // formatUsedShare leaves out the stranded addresses, whose use is unknown.
 func formatUsedShare(site api.Site) string {
-	reachableCount := site.OwnedCount - site.StrandedCount
+	reachableCount := site.OwnedCount - site.StrandedCount - site.PooledCount
 	if site.IsFreeUnknown || reachableCount <= 0 {
 		return "unknown"
 	}
@@ -131,6 +131,7 @@ func sumSites(sites []api.Site) api.Site {
 		total.UnreachableCount += site.UnreachableCount
 		total.OwnedCount += site.OwnedCount
 		total.StrandedCount += site.StrandedCount
+		total.PooledCount += site.PooledCount
 		total.FreeEstimate += site.FreeEstimate
 		total.IsFreeUnknown = total.IsFreeUnknown || site.IsFreeUnknown
 	}
@@ -169,7 +170,7 @@ func listNextSteps(overview *api.Overview) []string {
 	addStepIf(isMissing("blockers"), "bring back or reclaim the hosts that are named as blockers")
 	addStepIf(isMissing("storage"), "repair the disk of each host whose storage failed")
 	addStepIf(isMissing("quorum") || len(listQuorumErrors(overview.Sites)) > 0, "reconnect the site's voters; if most of them are gone for good, run `ringlet recover --inventory-command PROGRAM`")
-	addStepIf(!total.IsFreeUnknown && total.FreeEstimate*100 < total.OwnedCount*lowSpacePercent,
+	addStepIf(!total.IsFreeUnknown && total.FreeEstimate*100 < (total.OwnedCount-total.PooledCount)*lowSpacePercent,
 		fmt.Sprintf("less than %d%% of the block is free: add space with `ringlet block add CIDR`, reclaim stranded space, or free leaked addresses with `ringlet gc`", lowSpacePercent))
 	return steps
 }

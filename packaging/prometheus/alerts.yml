@@ -86,7 +86,7 @@ groups:
           runbook_url: file:///usr/share/doc/ringlet/docs/history.md#why-was-this-start-refused
       # Every host reports every site. The median ignores the view of a few isolated hosts.
       - alert: RingletSiteLowOnSpace
-        expr: quantile by (ringlet_site) (0.5, ringlet_site_free_addresses / ringlet_site_owned_addresses) < 0.1
+        expr: quantile by (ringlet_site) (0.5, ringlet_site_free_addresses / (ringlet_site_owned_addresses - ringlet_site_pooled_addresses or ringlet_site_owned_addresses)) < 0.1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -119,6 +119,9 @@ tests:
       - {series: 'ringlet_pool_addresses{ringlet_pool="split",instance="b-1"}', values: '256+0x130'}
       - {series: 'ringlet_pool_reachable_free_addresses{ringlet_pool="split",instance="a-1"}', values: '100+0x130'}
       - {series: 'ringlet_pool_reachable_free_addresses{ringlet_pool="split",instance="b-1"}', values: '2+0x130'}
+      - {series: 'ringlet_site_owned_addresses{ringlet_site="a"}', values: '1000+0x130'}
+      - {series: 'ringlet_site_pooled_addresses{ringlet_site="a"}', values: '900+0x130'}
+      - {series: 'ringlet_site_free_addresses{ringlet_site="a"}', values: '50+0x130'}
       - {series: 'ringlet_pool_changing{ringlet_pool="pending",instance="a-1"}', values: '1+0x130'}
     promql_expr_test:
       - expr: count by (alertname, ringlet_pool) (ALERTS{alertstate="firing"})

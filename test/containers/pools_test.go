@@ -61,6 +61,7 @@ func TestDockerAndAPIClientsUseAPoolThroughASplitUntilItIsFull(t *testing.T) {
 		output, _ := newCommand(createNetwork...).CombinedOutput()
 		require.Contains(t, string(output), `there is no pool "payments"`)
 		r.runRinglet(a, "pool", "add", poolName, poolCIDR)
+		require.Equal(t, poolCapacity, a.getOverview().Sites[0].PooledCount+a.getOverview().Sites[1].PooledCount)
 		runCommand(t, createNetwork...)
 
 		t.Log("each site uses its share in a split")

@@ -41,6 +41,8 @@ var (
 		func(site api.Site) int { return site.UnreachableCount })
 	_ = defineSiteGauge("site_owned_addresses", "Addresses that each site owns.",
 		func(site api.Site) int { return site.OwnedCount })
+	_ = defineSiteGauge("site_pooled_addresses", "Addresses of pools that the reachable hosts of each site own.",
+		func(site api.Site) int { return site.PooledCount })
 	_ = defineLabeledGauge("site_free_addresses", "Estimate of each site's free addresses.", siteLabel, listFreeEstimates)
 	_ = defineSiteGauge("site_stranded_addresses", "Addresses of each site's unreachable hosts.",
 		func(site api.Site) int { return site.StrandedCount })

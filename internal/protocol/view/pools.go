@@ -4,7 +4,10 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/reclaim"
 )
 
 // DescribePools returns the pools of plan.
@@ -59,4 +62,26 @@ func describePoolStatus(host *node.Node) (pools []api.PoolStatus) {
 		pools = append(pools, status)
 	}
 	return pools
+}
+
+// countPooledBySite returns how many addresses of all pools each site owns, apart from the stranded ones.
+func countPooledBySite(state *replica.Replica, unreachable []reclaim.HostReport) map[string]int {
+	countByOwner, countBySite := map[hostid.ID]int{}, map[string]int{}
+	for _, pool := range state.Plan().Pools {
+		for span := range state.Plan().CollectPoolOffsets(pool.Name).Spans() {
+			for record := range state.Ring().Ranges(span) {
+				countByOwner[record.Owner] += record.Intersect(span).Count()
+			}
+		}
+	}
+	for _, report := range unreachable {
+		delete(countByOwner, report.ID)
+	}
+	for owner, count := range countByOwner {
+		newest := state.Epoch(owner.Domain)
+		if newest != nil && !owner.IsPool() && !newest.IsRetired(owner) && !state.IsClosed(owner.Domain) {
+			countBySite[newest.Site] += count
+		}
+	}
+	return countBySite
 }

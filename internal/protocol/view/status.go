@@ -107,6 +107,9 @@ func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Sit
 			}
 		}
 	}
+	for name, count := range countPooledBySite(host.Replica, unreachable) {
+		getSite(name).PooledCount = count
+	}
 	sites := make([]api.Site, 0, len(byName))
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		site := byName[name]
