@@ -19,7 +19,12 @@ import (
 )
 
 func TestAlertRulesAndDashboardUseExportedSeries(t *testing.T) {
-	metrics := scrapeMetrics(t, startCluster(t, buildDaemon(t), "RINGLET_CIDR=10.32.0.0/12"))
+	ringlet := buildDaemon(t)
+	runtimeDirectory := startCluster(t, ringlet, "RINGLET_CIDR=10.32.0.0/12")
+	// A draining pool with an allocation has all series of the pools.
+	runCommand(t, "", "sh", "-ec", `export RINGLET_RUNTIME_DIR=$1
+		"$0" pool add red 10.33.0.0/24; "$0" allocate web --pool red; ! "$0" pool remove red`, ringlet, runtimeDirectory)
+	metrics := scrapeMetrics(t, runtimeDirectory)
 	selectors := listSelectors(readFile(t, getSourcePath(t, "packaging/prometheus/alerts.yml")) + readFile(t, getSourcePath(t, "packaging/prometheus/dashboard.json")))
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
@@ -108,11 +113,13 @@ func TestFenceHookReportsOnlyListedMachines(t *testing.T) {
 	require.Equal(t, "destroyed\n", runCommand(t, input, hook))
 }
 
-// listSelectors returns the series that the PromQL in text selects. ringlet_site is a label.
+// listSelectors returns the series that the PromQL in text selects. ringlet_site and ringlet_pool are labels.
 func listSelectors(text string) []string {
 	// A matcher with a dashboard variable selects no fixed series.
 	text = regexp.MustCompile(`\{[^{}]*=~\\"\$(site|host)\\"\}`).ReplaceAllString(text, "")
-	return slices.DeleteFunc(regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(text, -1), func(name string) bool { return name == "ringlet_site" })
+	return slices.DeleteFunc(regexp.MustCompile(`ringlet_\w+(\{.*?\})?`).FindAllString(text, -1), func(name string) bool {
+		return name == "ringlet_site" || name == "ringlet_pool"
+	})
 }
 
 func TestChartRefusesAMemoryLimitWithAWrongUnit(t *testing.T) {
