@@ -3,6 +3,8 @@ package storage
 import (
 	"iter"
 	"time"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 // runBefore runs operation and reports whether it has returned by deadline. If not,
@@ -15,9 +17,11 @@ import (
 func runBefore(deadline time.Time, operation func()) bool {
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		yielded := make(chan struct{})
-		timer := time.AfterFunc(time.Until(deadline), func() {
-			yield(struct{}{})
-			close(yielded)
+		timer := wakeup.AfterFunc(time.Until(deadline), func() {
+			go func() {
+				yield(struct{}{})
+				close(yielded)
+			}()
 		})
 		operation()
 		if !timer.Stop() {

@@ -109,12 +109,13 @@ func (s *Store) waitForDisk(done <-chan struct{}, deadline time.Time) error {
 		return err
 	}
 	wait := s.beginWait(deadline)
-	timer := time.NewTimer(wait.timeout)
+	expired := make(chan struct{})
+	timer := wakeup.AfterFunc(wait.timeout, func() { close(expired) })
 	defer timer.Stop()
 	select {
 	case <-done:
 		return nil
-	case <-timer.C:
+	case <-expired:
 		return s.explainTimeout(wait)
 	}
 }
