@@ -15,6 +15,8 @@
   (GRANTOR(record) == NO_GRANTOR || \
    (IS_ENFORCED(eligible_author) -> IS_ELIGIBLE(GRANTOR(record), GRANTOR_EPOCH(record), SELF.epoch) \
                                   : !HAS_ENDED(GRANTOR(record), SELF.epoch)))
+#define IS_REFUSED_BY_SEAL(at) \
+  (IS_ENFORCED(refuse_sealed_grant) && GRANTOR(SELF.ring[at]) != NO_GRANTOR && IS_SEALED(at, SELF.epoch))
 #define IS_EXPORTED(at) (IS_ENFORCED(never_readopt_export) && SELF.is_export_pending && SELF.ring[at] <= SELF.exported[at])
 #define HAS_EXPORTED ((SELF.exported[0] | SELF.exported[LAST_ADDRESS]) != 0)
 #define AUTHOR_EPOCH (IS_ENFORCED(carry_eligible_epoch) -> SELF.eligible_epoch : SELF.epoch)
@@ -52,7 +54,7 @@ inline reconcile_ring() {
     WHEN((SELF.phase == ADMITTED || !IS_ENFORCED(adopt_after_admission)) &&
          NAMES(SELF.ring[address], self) && !CONTAINS(holders[address], self) && !IS_EXPORTED(address))
       if
-      :: MAY_ADOPT(SELF.ring[address]) ->
+      :: MAY_ADOPT(SELF.ring[address]) && !IS_REFUSED_BY_SEAL(address) ->
          ADD(holders[address], self);
          WHEN(IS_ENFORCED(report_adopted)) ADD(SELF.unanswered_addresses, address) END_WHEN;
          if

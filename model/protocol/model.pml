@@ -30,6 +30,9 @@
 #ifndef INITIAL_OWNER
 #define INITIAL_OWNER(address) 0
 #endif
+#ifndef SEAL_EPOCH
+#define SEAL_EPOCH 0 /* The epoch that seals address 0 if a fenced member owns it, or 0. */
+#endif
 #ifndef FOREIGN_GENERATION
 #define FOREIGN_GENERATION 1 /* The generation of the other domain. At most 8. */
 #endif

@@ -13,7 +13,7 @@ mtype = {
   export_completed, export_decided, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
   retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap,
-  joiner_retired_in_gap
+  joiner_retired_in_gap, taken_over_under_seal
 };
 
 /* Rules of the ring. */
@@ -72,6 +72,13 @@ mtype = {
   publish_after_decision,      /* A proposal's records enter no ring before it is decided. */
   store_checkpoint,            /* A voter stores the checkpoint before it accepts. */
   repropose_with_checkpoint    /* An accepted value is returned with its checkpoint. */
+};
+
+/* Rules of seals. */
+mtype = {
+  refuse_sealed_grant,    /* No grant of a sealed address is adopted. */
+  answer_under_seal,      /* Only a member that has answered under the seal is no blocker. */
+  seal_needs_fenced_set   /* All others that are linked with the owner were fenced in the polled epoch. */
 };
 
 /* Rules for a voter that has rebooted. */

@@ -107,6 +107,36 @@ inline compute_generation() {
   NEXT.generation++
 }
 
+/* Sets retained to the members that are linked with the owner of record, among those that have not answered under the seal. */
+#define PRECEDES_SEAL(host) \
+  (CONTAINS(NEXT.members, host) && rows[host].last_answered + !IS_ENFORCED(answer_under_seal) < SEAL_EPOCH)
+inline collect_possible_holders(record) {
+  retained = BIT(OWNER(record));
+  for (pass : 1 .. MEMBER_COUNT) {
+    for (host_index : 0 .. MEMBER_COUNT - 1) {
+      for (other : 0 .. MEMBER_COUNT - 1) {
+        WHEN(CONTAINS(retained, other) && PRECEDES_SEAL(host_index) && ARE_LINKED(host_index, other)) ADD(retained, host_index) END_WHEN
+      }
+    }
+  }
+  skip
+}
+
+/* Starts or keeps the seal of address 0, whose checkpoint is written, or takes that address over. */
+inline apply_seal() {
+  WHEN(SEAL_EPOCH != 0 && NEXT.gaps == 0 && written != 0 && OWNER(written) < MEMBER_COUNT &&
+       CONTAINS(NEXT.fenced_members, OWNER(written)) && rows[OWNER(written)].last_answered < SEAL_EPOCH &&
+       (newest + 1 == SEAL_EPOCH || IS_SEALED(0, newest)))
+    collect_possible_holders(written);
+    if
+    :: IS_SEALED(0, newest) && (IS_SUBSET(retained, epochs[newest].fenced_members) || !IS_ENFORCED(seal_needs_fenced_set)) ->
+       report_event(taken_over_under_seal);
+       NEXT.records[0] = RECORD(FIRST_VERSION(NEXT.generation), new_owner, NO_GRANTOR, 0)
+    :: else -> last_sealed_epoch = newest + 1
+    fi
+  END_WHEN
+}
+
 inline compute_records() {
   for (address : 0 .. LAST_ADDRESS) {
     NEXT.records[address] = (reported_exports[address] > checkpoint[address] -> reported_exports[address] : 0);
@@ -116,7 +146,8 @@ inline compute_records() {
       WHEN(NEXT.gaps != 0) report_event(taken_over_in_gap) END_WHEN;
       WHEN(OWNER(written) == POOL) report_event(pool_taken_over) END_WHEN;
       NEXT.records[address] = RECORD(FIRST_VERSION(NEXT.generation), new_owner, NO_GRANTOR, 0)
-    END_WHEN
+    END_WHEN;
+    WHEN(address == 0) apply_seal() END_WHEN
   }
   skip
 }

@@ -83,6 +83,10 @@ byte write_count;
 byte newest;
 Row rows[MEMBER_COUNT];
 
+/* The epochs from SEAL_EPOCH up to this one seal address 0. */
+byte last_sealed_epoch;
+#define IS_SEALED(at, number) ((at) == 0 && SEAL_EPOCH != 0 && (number) >= SEAL_EPOCH && (number) <= last_sealed_epoch)
+
 /* The poll under the newest epoch. */
 byte evidence;
 byte answered_members;

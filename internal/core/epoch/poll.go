@@ -66,6 +66,8 @@ type PollResult struct {
 	MaxVoterCount int
 	// Lenders lists, best first, the hosts of other sites that the coordinator prefers as borrowed voters.
 	Lenders []hostid.ID
+	// MaySeal means that every host obeys a seal.
+	MaySeal bool
 	// Admissions and Exports are the reported quorum writes.
 	Admissions []Admission
 	Exports    ring.Records

@@ -37,6 +37,7 @@ func (e *Epoch) ShouldTakeOver(register ring.Register, polled *Epoch, closures *
 func (e *Epoch) computeRecords(polled *Epoch, poll *PollResult) ring.Records {
 	merged, exports := applyExports(poll.Checkpoint, poll.Exports)
 	retained, spans := e.selectTakeovers(merged, polled, poll)
+	spans = append(spans, e.updateSeals(merged, polled, poll)...)
 	spans = e.omitUnlistedWhileTruncated(spans, poll.Epochs)
 	held, spans := e.takeOverForHolders(spans)
 	return slices.Concat(exports, retained, held, e.distributeSpans(spans, merged, e.listNewOwners(poll)))

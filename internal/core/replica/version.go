@@ -44,6 +44,8 @@ const (
 	FeatureRecordedCounts = Feature(Version5)
 	// FeaturePools lists named pools in the address plan, and logs the pool of each allocation.
 	FeaturePools = Feature(Version5)
+	// FeatureSeals lets an epoch seal the ranges of fenced members, and take them over before those retire.
+	FeatureSeals = Feature(Version5)
 	// FeatureUnicastRounds polls a site in an echo wave, and sends a notice to one voter, which relays it.
 	FeatureUnicastRounds = Feature(Version5)
 	// FeatureMatchmakerHierarchy gives large sites and spokes a second level of matchmakers, and lets an order have a filter.

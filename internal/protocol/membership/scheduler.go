@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -295,7 +296,7 @@ func (s *scheduler) holdEvidence(from hostid.Node, ids []hostid.ID) {
 // completeResult adds to the answers of a poll what the coordinator itself knows.
 func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
-	result.MaxVoterCount = s.maxVoterCount
+	result.MaxVoterCount, result.MaySeal = s.maxVoterCount, s.replica.Supports(replica.FeatureSeals)
 	s.addClosuresToPoll(result)
 	result.SharedMachineIDs = s.machineIDs.getShared()
 }

@@ -96,14 +96,18 @@ func (o *Ownership) reconcileRanges(ranges ring.Records) (hasChanged bool) {
 		}
 		candidates := o.selectUsable(record)
 		candidates.AndNot(&o.adopted.Bitmap)
-		for span := range candidates.Spans() {
-			if o.mayAdopt(record.Register) {
+		refused := candidates
+		if o.mayAdopt(record.Register) {
+			refused = o.selectSealed(record.Register, candidates)
+			candidates.Subtract(refused)
+			for span := range candidates.Spans() {
 				o.adoptSpan(span)
 				hasChanged = true
-			} else {
-				o.environment.Counters.Increment("ownership.grants_pooled")
-				pooled = append(pooled, o.buildPoolRecord(span, record.Version))
 			}
+		}
+		for span := range refused.Spans() {
+			o.environment.Counters.Increment("ownership.grants_pooled")
+			pooled = append(pooled, o.buildPoolRecord(span, record.Version))
 		}
 	}
 	o.writeRecords(pooled)

@@ -34,6 +34,16 @@ func (o *Ownership) mayAdopt(register ring.Register) bool {
 	return register.Kind() != ring.Grant || o.state.Epoch(o.self.Domain).IsEligible(register.Author, register.AuthorEpoch)
 }
 
+// selectSealed is the rule that no grant of a sealed address is adopted. A round takes that
+// address over without waiting for the members that have answered under the seal.
+func (o *Ownership) selectSealed(register ring.Register, offsets *block.Set) *block.Set {
+	sealed := o.state.Epoch(o.self.Domain).CollectSealed()
+	if register.Kind() != ring.Grant || sealed == nil {
+		return new(block.Set)
+	}
+	return offsets.CopyIntersection(sealed)
+}
+
 // buildPoolRecord is the rule that a refused grant goes to the pool at its own
 // version. With a neighbor's version it could supersede a takeover.
 func (o *Ownership) buildPoolRecord(span block.Span, refused ring.Version) ring.Record {

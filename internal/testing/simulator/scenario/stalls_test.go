@@ -1,11 +1,11 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -50,25 +50,24 @@ func TestSurvivorDonatesBeforeTheRelease(t *testing.T) {
 }
 
 // Each host is destroyed and declared at the moment at which an epoch is decided, so every poll finds a new silent one.
-func TestHostRetiresAlthoughAnotherDiesInEveryRound(t *testing.T) {
+func TestSpaceReturnsAlthoughAHostDiesInEveryRound(t *testing.T) {
 	const deathCount = 24
 	s := newScript(t, simulator.Options{HasFenceHook: true})
 	hosts := s.AddHosts("a", deathCount+8)
 	s.Bootstrap()
 	s.RunFor(promisedTimeout)
-	observer, firstID, startedAt := hosts[0], hosts[1].ID(), s.Now()
+	observer, startedAt := hosts[0], s.Now()
+	var victimIDs []hostid.ID
 	for _, victim := range hosts[1 : 1+deathCount] {
 		number := getEpochNumber(observer)
+		victimIDs = append(victimIDs, victim.ID())
 		victim.Destroy()
 		s.waitUntil("a round is decided", func() bool { return getEpochNumber(observer) > number })
 	}
-	s.True(getEpoch(observer, firstID).IsFencedOrRetired(firstID))
-	var stall error
-	if !getEpoch(observer, firstID).IsRetired(firstID) {
-		s.Greater(s.Now()-startedAt, promisedTimeout)
-		stall = fmt.Errorf("the first host is not retired after %s", (s.Now() - startedAt).Round(time.Second))
+	s.Greater(s.Now()-startedAt, promisedTimeout)
+	for _, id := range victimIDs[:deathCount/2] {
+		s.Zero(observer.Node.Replica.Ring().CountOwned(id), "%s still owns addresses", id)
 	}
-	knownbug.ExpectFailure(t, "K24", stall, "the first host is not retired")
 	s.requireRecovery()
 }
 
