@@ -27,6 +27,8 @@ func BenchmarkFleet(b *testing.B) {
 		{"JoinOne", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "a", 1) }},
 		{"Join300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "a", 300) }},
 		{"JoinNewSite300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "d", 300) }},
+		{"TenRounds", func(b *testing.B, f fleet) time.Duration { return f.runRounds(b, 10) }},
+		{"JoinWhileHostsDie", func(b *testing.B, f fleet) time.Duration { return f.joinWhileHostsDie(b) }},
 		{"Export1000", func(b *testing.B, f fleet) time.Duration { return f.exportAddresses(b, 1000) }},
 		{"DestroyMember", func(b *testing.B, f fleet) time.Duration {
 			return f.destroyHost(b, listNonVoters(f.Cluster, f.site)[0])
@@ -130,4 +132,45 @@ func (f fleet) addBlock(b *testing.B) time.Duration {
 	call := listVoters(f.Cluster, f.site[0])[1].AddBlock("10.48.0.0/16").Wait()
 	require.NoError(b, call.Err)
 	return call.Latency
+}
+
+func (f fleet) runRounds(b *testing.B, count int) (total time.Duration) {
+	requester := listVoters(f.Cluster, f.site[0])[0]
+	for range count {
+		number := getEpoch(requester).Number
+		requester.RunOnLoop("request", requester.Node.Membership.RequestRound)
+		total += f.measureUntil(b, func() bool { return getEpoch(requester).Number > number })
+		f.RunFor(time.Second)
+	}
+	return total
+}
+
+// joinWhileHostsDie joins 500 hosts to the large site in a minute, which is the rate of the largest zone of
+// 16,000 hosts. Every twentieth is destroyed at once. It returns the 99th percentile of the time to an address.
+func (f fleet) joinWhileHostsDie(b *testing.B) time.Duration {
+	const joinerCount = 500
+	var latencies []time.Duration
+	for index := range joinerCount {
+		joiner, startedAt := f.AddHost("a"), f.Now()
+		var call *simulator.Call[block.Offset]
+		var advance func()
+		advance = func() {
+			switch {
+			case call != nil && call.IsDone && call.Err == nil:
+				latencies = append(latencies, f.Now()-startedAt)
+				if index%20 == 0 {
+					joiner.Destroy()
+				}
+				return
+			case joiner.IsServing() && (call == nil || call.IsDone):
+				call = joiner.AllocateNext()
+			}
+			f.AfterFunc(5*time.Millisecond, advance)
+		}
+		f.AfterFunc(time.Millisecond, advance)
+		f.RunFor(time.Minute / joinerCount)
+	}
+	f.measureUntil(b, func() bool { return len(latencies) == joinerCount })
+	slices.Sort(latencies)
+	return latencies[joinerCount*99/100]
 }

@@ -80,13 +80,16 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 }
 
 func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *writeAcknowledgement) error {
-	switch d := m.domains.findCurrentDomain(message.Header); {
-	case d == nil:
-	case message.Sender != m.self.Node:
-		m.network.Send(message.Sender, messaging.KindWriteAcknowledgement, message)
-	case message.Header.Domain == m.identity.ID.Domain:
-		m.admission.recordAdmissionAcknowledgement(message, m.replica.Epoch(message.Header.Domain))
-		m.exports.recordExportAcknowledgement(from, message, m.replica.Epoch(message.Header.Domain))
+	for _, next := range append([]writeAcknowledgement{*message}, message.Others...) {
+		switch newest := m.replica.Epoch(next.Header.Domain); {
+		case !m.isRunning() || m.domains.findCurrentDomain(next.Header) == nil:
+		case next.Sender != m.self.Node:
+			next.Others = nil
+			m.acknowledgements.relayAcknowledgement(next, newest)
+		case next.Header.Domain == m.identity.ID.Domain:
+			m.admission.recordAdmissionAcknowledgement(&next, newest)
+			m.exports.recordExportAcknowledgement(from, &next, newest)
+		}
 	}
 	return nil
 }

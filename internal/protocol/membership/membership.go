@@ -24,19 +24,20 @@ type Membership struct {
 	process
 	fenceHook FenceHook
 
-	identity    *identityKeeper
-	staleness   *staleDetector
-	admission   *admitter
-	exports     *exporter
-	unreported  *unreportedAddresses
-	leaver      *leaver
-	unreachable *unreachableReporter
-	founder     *domainFounder
-	freezer     *freezer
-	waitList    *waitList
-	domains     *domainTable
-	machineIDs  *machineIDIndex
-	releases    *releaser
+	identity         *identityKeeper
+	staleness        *staleDetector
+	admission        *admitter
+	exports          *exporter
+	unreported       *unreportedAddresses
+	leaver           *leaver
+	unreachable      *unreachableReporter
+	founder          *domainFounder
+	freezer          *freezer
+	waitList         *waitList
+	domains          *domainTable
+	machineIDs       *machineIDIndex
+	acknowledgements *acknowledgementRelay
+	releases         *releaser
 }
 
 // Start begins to join, as self.

@@ -111,6 +111,8 @@ type writeAcknowledgement struct {
 	// Voter has stored the writes of Sender. Another voter may relay the message.
 	Voter  hostid.Node `cbor:"3,keyasint"`
 	Sender hostid.Node `cbor:"4,keyasint"`
+	// Others holds further acknowledgements under Header, which a voter relays with this one.
+	Others []writeAcknowledgement `cbor:"5,keyasint,omitempty"`
 	// BootToken, here and in other replies, tells whether the voter has rebooted. See epoch.VoterBoot.
 	BootToken uint64 `cbor:"20,keyasint,omitempty"`
 }

@@ -47,7 +47,7 @@ func FuzzMessage(f *testing.F) {
 	relayed := codec.Encode(answer{Header: firstHeader, Ballot: ballot, Host: host})
 	for kind, body := range map[messaging.Kind]any{
 		messaging.KindWriteRequest:         request,
-		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, 1},
+		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, []writeAcknowledgement{{Header: firstHeader}}, 1},
 		messaging.KindPoll:                 poll{firstHeader, ballot, true, 1},
 		messaging.KindAnswer:               answer{Header: firstHeader, Ballot: ballot, Host: host, Writes: writes, Vote: &paxos.Acceptor{Promised: ballot}, Abandoned: []hostid.ID{peerID}},
 		messaging.KindMemberAnswer:         answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},

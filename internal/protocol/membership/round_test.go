@@ -116,3 +116,22 @@ func TestEveryMemberAnswersWithItsRingUntilAClosureIsReleased(t *testing.T) {
 	require.NoError(t, sites[0][0].Recover().Wait().Err)
 	require.Len(t, senders, len(sites[0]))
 }
+
+func TestRelayCombinesTheAcknowledgementsOfAnExport(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, epoch.MaxVoterCount+1, 3)
+	donor, receivedCount := listNonVoters(cluster, sites[0])[0], 0
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "writeAcknowledgement" && message.To == donor {
+			receivedCount++
+		}
+		message.Deliver()
+	}
+	recipient, _ := sites[1][0].Node.Ownership.DescribeSelf()
+	first, isDone := donor.Node.Allocator.CopySpace().Ready.Minimum(), false
+	donor.RunOnLoop("export", func() {
+		donor.Node.Ownership.Transfer([]block.Span{block.NewSpan(first, first+1)}, recipient, func(ring.Records) { isDone = true })
+	})
+	require.True(t, cluster.RunUntil(9*time.Millisecond, func() bool { return isDone }), "the majority waits for no timer")
+	cluster.RunFor(time.Second)
+	require.LessOrEqual(t, receivedCount, 3)
+}

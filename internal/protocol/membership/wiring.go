@@ -30,6 +30,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	p := &m.process
 	p.isRunning, p.health = m.IsRunning, health.New(environment, network, state, m)
 	p.replies = &replyQueue{process: p, syncLog: syncLog}
+	m.acknowledgements = &acknowledgementRelay{process: p, held: make(map[relayedRequest]*heldAcknowledgements)}
 	m.unreported = &unreportedAddresses{process: p}
 	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports, unreported: m.unreported}
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}
