@@ -33,6 +33,9 @@
 #ifndef SEAL_EPOCH
 #define SEAL_EPOCH 0 /* The epoch that seals address 0 if a fenced member owns it, or 0. */
 #endif
+#ifndef MAY_RETIRE
+#define MAY_RETIRE true /* Without it, omitted members keep every other from retiring. */
+#endif
 #ifndef FOREIGN_GENERATION
 #define FOREIGN_GENERATION 1 /* The generation of the other domain. At most 8. */
 #endif

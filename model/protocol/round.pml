@@ -72,7 +72,7 @@ inline retire_members() {
   for (host_index : 0 .. MEMBER_COUNT - 1) {
     WHEN(IS_ENFORCED(gap_blocks_retirement) && CONTAINS(NEXT.members, host_index) && PRECEDES_GAP(host_index)) ADD(blockers, host_index) END_WHEN
   }
-  retained = blockers;
+  retained = (MAY_RETIRE -> blockers : NEXT.members);
   for (pass : 1 .. MEMBER_COUNT) {
     for (host_index : 0 .. MEMBER_COUNT - 1) {
       for (other : 0 .. MEMBER_COUNT - 1) {

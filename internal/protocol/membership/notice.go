@@ -16,7 +16,7 @@ import (
 
 const (
 	noticeRetryDelay     = time.Second
-	abandonedNoticeDelay = 15 * time.Second
+	abandonedNoticeDelay = 2 * maxJoinInterval
 	// ignoredRequestCount requests for a round under one epoch precede a poll without the voters.
 	ignoredRequestCount = 4
 	// DeclarationTimeout is how long a host repeats evidence from an operator or
