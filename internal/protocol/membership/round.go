@@ -384,6 +384,9 @@ func (c *coordinator) logDecision(polled, next *epoch.Epoch) {
 			c.countEvent("takeover_decided")
 		}
 	}
+	if polled.CollectSealed() == nil && next.CollectSealed() != nil {
+		c.countEvent("ranges_sealed")
+	}
 	if len(next.PreviousVoters) > 0 {
 		c.countEvent("voters_changed")
 	}
