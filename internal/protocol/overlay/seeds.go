@@ -84,7 +84,7 @@ type seedLinks struct {
 	// or to the last host of linkToReplacement, which dials again at replacementRetryAt.
 	contact            seed
 	replacementRetryAt time.Duration
-	// hasFailedRedirect means that a redirect has led to a silent machine, which may be in another spoke.
+	// hasFailedRedirect means that a redirect has led to a host that did not answer, and that may be in another spoke.
 	hasFailedRedirect bool
 	// watchTask starts the probes of seedwatch.go.
 	watchTask *env.Task
@@ -241,7 +241,7 @@ func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, redirectKey ui
 			}
 			if err != nil && redirectCount > 0 {
 				s.countEvent("overlay.redirects_failed")
-				if !dial.isAccepted && !s.hasFailedRedirect && s.environment.Now() >= dial.openedAt+env.DialTimeout {
+				if reply == nil && !s.hasFailedRedirect && !isRefusal(err) && !errors.Is(err, errDialCanceled) {
 					s.hasFailedRedirect = true
 					s.dialSeed(seedEndpoint, reason, redirectKey, done)
 					return

@@ -35,24 +35,45 @@ func (n *Network) hasRoute(from, to *Machine) bool {
 }
 
 // queueOnDepotLink returns when outgoing has passed the link of a depot, or now if it crosses none.
-func (n *Network) queueOnDepotLink(from, to *Machine, outgoing packet) time.Duration {
-	now := n.scheduler.Now()
-	var link *depot
-	var queueEnd *time.Duration
-	switch {
-	case from.siteIndex != to.siteIndex && n.depots[from.siteIndex] != nil:
-		link = n.depots[from.siteIndex]
-		queueEnd = &link.sentUntil
-	case from.siteIndex != to.siteIndex && n.depots[to.siteIndex] != nil:
-		link = n.depots[to.siteIndex]
-		queueEnd = &link.receivedUntil
-	default:
+func (s *socket) queueOnDepotLink(outgoing packet) time.Duration {
+	now := s.transport.network.scheduler.Now()
+	link, queueEnd := s.findDepotQueue()
+	if link == nil {
 		return now
 	}
 	byteCount := packetOverheadBytes + FrameOverheadBytes + len(outgoing.frame)
 	if outgoing.kind < data {
 		byteCount = handshakeFlightBytes
 	}
-	*queueEnd = max(*queueEnd, now) + time.Duration(8*byteCount)*time.Millisecond/time.Duration(link.kilobitsPerSecond)
+	duration := time.Duration(8*byteCount) * time.Millisecond / time.Duration(link.kilobitsPerSecond)
+	s.queuedDuration = s.computeUnsentDuration() + duration
+	*queueEnd = max(*queueEnd, now) + duration
+	s.queuedUntil = *queueEnd
 	return *queueEnd
+}
+
+// computeUnsentDuration returns the time for which the socket's packets still occupy the link of a depot.
+func (s *socket) computeUnsentDuration() time.Duration {
+	return max(0, min(s.queuedDuration, s.queuedUntil-s.transport.network.scheduler.Now()))
+}
+
+// discardQueuedPackets frees the link for later packets, because TCP sends no more to a peer that has closed its socket.
+func (s *socket) discardQueuedPackets() {
+	if link, queueEnd := s.findDepotQueue(); link != nil {
+		*queueEnd -= s.computeUnsentDuration()
+		s.queuedDuration = 0
+	}
+}
+
+// findDepotQueue returns the depot's link and the queue that the socket's packets cross, or nil.
+func (s *socket) findDepotQueue() (link *depot, queueEnd *time.Duration) {
+	depots, from, to := s.transport.network.depots, s.transport.machine.siteIndex, s.peer.transport.machine.siteIndex
+	switch {
+	case from != to && depots[from] != nil:
+		return depots[from], &depots[from].sentUntil
+	case from != to && depots[to] != nil:
+		return depots[to], &depots[to].receivedUntil
+	default:
+		return nil, nil
+	}
 }

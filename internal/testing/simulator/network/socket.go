@@ -57,6 +57,9 @@ type socket struct {
 	lastArrival             time.Duration
 	receiveCallback         func()
 
+	// The packets on the link of a depot take queuedDuration, and end at queuedUntil.
+	queuedDuration, queuedUntil time.Duration
+
 	health      health
 	failure     *clock.Event
 	failureTime time.Duration
@@ -116,7 +119,7 @@ func (s *socket) transmitPacket(outgoing packet) {
 		return
 	}
 	now := network.scheduler.Now()
-	s.lastArrival = max(s.lastArrival, network.queueOnDepotLink(from, to, outgoing)+network.drawDelay(from, to))
+	s.lastArrival = max(s.lastArrival, s.queueOnDepotLink(outgoing)+network.drawDelay(from, to))
 	s.peer.incoming = append(s.peer.incoming, outgoing)
 	s.peer.transport.loop.PostAfter(s.lastArrival-now, s.peer.receiveCallback)
 }
@@ -232,6 +235,7 @@ func (s *socket) terminateLink() {
 	s.isTerminated, s.health = true, failing
 	s.held, s.stalled, s.incoming = nil, nil, nil
 	if s.peer != nil {
+		s.peer.discardQueuedPackets()
 		s.transmitPacket(packet{kind: reset})
 	}
 }
