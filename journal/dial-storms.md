@@ -32,3 +32,7 @@ Every dial ended after 1 s, so sites with a longer round trip never reconnected.
 Two arbitrary hosts that are cut off together cannot find each other with fewer than about N dials. With a bounded sweep, that takes up to 30 s at 16,000 hosts (computed), instead of 8 s. Hosts that are cut off together usually share a switch, and so a prefix of their addresses. An isolated host therefore tries the most similar endpoints first: two neighbours among 3,000 hosts link after 1.0 s instead of 1.3 s, and that time does not depend on the size.
 
 An isolated host still sorts all members once. With a replica of 16,000 members, a real daemon spent about 2.5 s of processor time on that, mostly in the search for a node's other identities.
+
+## A mass failure
+
+Of 600 hosts, 5% are destroyed and 5% pause for 12 s. The fleet then makes 467 handshakes until the paused hosts resume, and 751 in the next 5 s: two for each host. About 730 dials are direct ones, for messages. This was not measured before the changes.

@@ -52,9 +52,12 @@ A waiting host has no member tables, so it cannot know the hubs. Always redirect
 
 - Two sites that each grow during a split both take the other for a spoke. Downlinks did not use the seeds at first, so those sites never reconnected.
 - A standing link between two depots failed forever, and each failure started a round. The overlay no longer dials one.
+- Only a redirect to a silent machine counted as failed at first. The testbed's proxy accepts every connection, so `small-sites` took 31 s and 49 s to found. A firewall that rejects connections would have done the same.
+- The simulated link kept sending frames for closed sockets, so an overload never ended. Campaign seed 8086 found that.
 
 ## Not done
 
+- Each new host of a depot fetches the state over its link: [N444](bug-n444-depot-fetches-per-host.md).
 - Split reports and messages for other kinds still cost more with each site, and an outage of all depots floods six reports for each.
 - A unicast between two spokes fails while the relay cannot reach the target, even if the sender could.
 - Donors and voters in a hub dial a depot's hosts directly, at about 5 kB a handshake. Sending those messages through the uplink would avoid that.

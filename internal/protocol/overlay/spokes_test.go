@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -187,4 +188,22 @@ func TestReconnectedHostForgetsTheFailedDialsOfItsIsolation(t *testing.T) {
 	f.healNetwork()
 	f.runFor(settleTime)
 	assert.Empty(t, isolated.ListUnreachable())
+}
+
+func TestJoinersOfADepotFetchTheStateOverItsLinkOnce(t *testing.T) {
+	t.Parallel()
+	measureInboundBytes := func(joinerCount int) uint64 {
+		f := startCluster(t, 1, smallCIDR, 300)
+		f.network.AddDepot("b", depotKilobitsPerSecond)
+		for range joinerCount {
+			f.startHosts(f.addHost("b"))
+		}
+		f.runUntil(time.Minute, "the joiners have the state", f.isConverged)
+		return f.network.Path("a", "b").Sent.Bytes
+	}
+	var violation error
+	if one, many := measureInboundBytes(1), measureInboundBytes(16); many > 4*one {
+		violation = fmt.Errorf("each joiner fetches the state: 16 receive %d bytes, and one %d", many, one)
+	}
+	knownbug.ExpectFailure(t, "N444", violation, "each joiner fetches the state")
 }
