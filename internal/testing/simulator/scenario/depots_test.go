@@ -39,7 +39,8 @@ func TestDepotsRecoverAfterAllLinksWereCut(t *testing.T) {
 	before := cluster.Network.Sent
 	cluster.Heal()
 	cluster.RequireConvergence(30 * time.Second)
-	require.True(t, cluster.WaitForQuiescence(time.Minute))
+	// The recipients of the exports after the heal rewrite their ranges about a minute later.
+	require.True(t, cluster.WaitForQuiescence(2*time.Minute))
 	traffic := cluster.Network.Sent.Subtract(before)
 	require.Less(t, int(traffic.Bytes)/len(depots), 6*depotKilobitsPerSecond*1000/8, "expected under 6 s of each link")
 
