@@ -31,10 +31,13 @@ func TestInitWithAClusterIDFoundsNothing(t *testing.T) {
 		s.Bootstrap()
 		s.RunFor(settleTime)
 		a[0].Config.ClusterID = a[0].Node.Replica.Genesis().Cluster
+		id := a[0].ID()
 		seed := a[0].Reinstall()
 		s.Isolate(seed)
 		s.RunUntil(time.Second, seed.IsRunning)
 		s.ErrorContains(seed.Init().Wait().Err, "--cluster-id")
+		// Once the seed has joined, both identities share a machine ID, and the fence hook is not asked.
+		s.waitForTakeover(a[1], id)
 		s.requireRecovery()
 	})
 }
