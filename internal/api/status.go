@@ -89,6 +89,8 @@ type Site struct {
 	FreeEstimate int `json:"free_estimate"`
 	// IsFreeUnknown means that the free counts of most of the site's hosts are missing, as during a split.
 	IsFreeUnknown bool `json:"free_unknown,omitempty"`
+	// IsFreeAveraged means that only the sum of all small sites is known. FreeEstimate is this site's part of it, by host count.
+	IsFreeAveraged bool `json:"free_averaged,omitempty"`
 	// StrandedCount is the part of OwnedCount that no reachable host can allocate.
 	StrandedCount int `json:"stranded_count"`
 	// QuorumError is set if the site seems to have no quorum.

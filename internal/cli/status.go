@@ -133,7 +133,7 @@ func sumSites(sites []api.Site) api.Site {
 		total.StrandedCount += site.StrandedCount
 		total.PooledCount += site.PooledCount
 		total.FreeEstimate += site.FreeEstimate
-		total.IsFreeUnknown = total.IsFreeUnknown || site.IsFreeUnknown
+		total.IsFreeUnknown = total.IsFreeUnknown || (site.IsFreeUnknown && !site.IsFreeAveraged)
 	}
 	return total
 }

@@ -77,3 +77,17 @@ func TestHostOfASiteWithLeavesAllocatesTheWholeBlockWithoutAFlood(t *testing.T) 
 	cluster.RunFor(time.Second)
 	require.Zero(t, cluster.SumCounters()["refill.queries_flooded"])
 }
+
+func TestEveryHostKnowsTheSumOfTheDepotsFreeAddresses(t *testing.T) {
+	cluster, _, depots := startWithDepots(t)
+	depotHosts := slices.Concat(depots...)
+	require.Equal(t, 20, depotHosts[0].AllocateMany(20))
+	cluster.RunFor(3 * refilltest.SettleTime)
+	for _, host := range cluster.Hosts {
+		actual := 0
+		for _, count := range host.Node.Refill.EstimateSpokeFreeCounts() {
+			actual += count
+		}
+		require.InEpsilon(t, computeMeanFree(depotHosts)*float64(len(depotHosts)), actual, 0.05, "%s", host)
+	}
+}

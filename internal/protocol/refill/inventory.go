@@ -15,6 +15,8 @@ type inventory struct {
 	HostCount, HeldCount, FreeCount int
 	// AvailableCount is what urgent demand can take. It excludes pinned addresses.
 	AvailableCount int
+	// SpokeFreeCount is the free count of the spokes below, each counted once. Only the status uses it.
+	SpokeFreeCount int
 	sizeClasses
 	fallbackCounts
 }
@@ -44,8 +46,8 @@ type inventoryCounts struct {
 	Domain                                 hostid.Domain
 	HostCount, HeldCount, FreeCount        int
 	AvailableCount, SpareCount, ReadyCount int
-	// Unused keeps the array at the length that commit 4c224661 decodes.
-	Unused int
+	// SpokeFreeCount has another meaning for commit 4c224661, and counts only from cluster version 5.
+	SpokeFreeCount int
 }
 
 // maxInventoryCount keeps sums of the counts in messages from overflowing.
@@ -54,7 +56,7 @@ const maxInventoryCount = 1 << 40
 func (i inventory) encodeCounts() inventoryCounts {
 	return inventoryCounts{
 		Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount,
-		AvailableCount: i.AvailableCount, SpareCount: i.Spare[0], ReadyCount: i.Ready[0],
+		AvailableCount: i.AvailableCount, SpareCount: i.Spare[0], ReadyCount: i.Ready[0], SpokeFreeCount: i.SpokeFreeCount,
 	}
 }
 
@@ -63,9 +65,11 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses, fallback fallb
 	if classes == (sizeClasses{}) {
 		classes.Spare, classes.Ready = assumeContiguous(counts.SpareCount), assumeContiguous(counts.ReadyCount)
 	}
-	decoded := inventory{counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, classes, fallback}
+	decoded := inventory{
+		counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, counts.SpokeFreeCount, classes, fallback,
+	}
 	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
-		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount),
+		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, counts.SpokeFreeCount),
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
@@ -74,6 +78,7 @@ func (i *inventory) addInventory(other *inventory) {
 	i.HeldCount += other.HeldCount
 	i.FreeCount += other.FreeCount
 	i.AvailableCount += other.AvailableCount
+	i.SpokeFreeCount += other.SpokeFreeCount
 	i.ForeignCount += other.ForeignCount
 	i.LastResortCount += other.LastResortCount
 	i.CoveredCount += other.CoveredCount
@@ -95,7 +100,9 @@ func (i inventory) subtractAvailable(count int) inventory {
 
 // stripOffer returns only the statistics.
 func (i inventory) stripOffer() inventory {
-	return inventory{Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount}
+	return inventory{
+		Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount, SpokeFreeCount: i.SpokeFreeCount,
+	}
 }
 
 // canGive reports whether any order could take an address.

@@ -20,6 +20,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/handover"
@@ -86,6 +87,31 @@ func (r *Refill) Enqueue(request Request) {
 // It is 0 while the host's matchmakers have no total of domain.
 func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
 	return int(math.Round(r.findTotal(domain).computeMeanFree() * float64(r.topology.countActive(domain))))
+}
+
+// EstimateSpokeFreeCounts divides the free addresses of all spokes among their domains, by their numbers of hosts.
+// It is empty if the totals name every site, or lack a hub.
+func (r *Refill) EstimateSpokeFreeCounts() map[hostid.Domain]int {
+	epochs := r.host.State.Epochs()
+	if !r.topology.hasHierarchy || len(epochs) <= maxMeshedDomainCount {
+		return nil
+	}
+	layout, counts, freeCount, hostCount := hubs.ComputeLayout(epochs), map[hostid.Domain]int{}, 0, 0
+	for _, newest := range epochs {
+		switch {
+		case !layout.IsHub(newest.Site):
+			counts[newest.Domain] = r.topology.countActive(newest.Domain)
+			hostCount += counts[newest.Domain]
+		case r.MayLackReports(newest.Domain):
+			return nil
+		default:
+			freeCount += r.findTotal(newest.Domain).SpokeFreeCount
+		}
+	}
+	for domain, count := range counts {
+		counts[domain] = int(math.Round(float64(freeCount*count) / float64(max(hostCount, 1))))
+	}
+	return counts
 }
 
 // MayLackReports reports whether EstimateFreeCount rests on the reports of fewer than

@@ -2,6 +2,7 @@ package refill
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,13 @@ func (t *sourceTables) sumGroup(minSilence time.Duration) inventory {
 	total.addInventory(&leaves)
 	foreign.ForeignCount += foreign.AvailableCount
 	total.addInventory(&inventory{fallbackCounts: foreign.fallbackCounts})
+	if t.foreign.host.Pool != "" {
+		// No status needs the SpokeFreeCount of a named pool, and its changes would postpone the small updates.
+		return total
+	}
+	for _, spoke := range t.foreign.sources {
+		total.SpokeFreeCount += int(math.Round(spoke.computeMeanFree() * float64(spoke.CoveredCount)))
+	}
 	return total
 }
 

@@ -83,12 +83,17 @@ func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Sit
 		}
 		return byName[name]
 	}
+	spokeFreeCounts := host.Refill.EstimateSpokeFreeCounts()
 	for _, newest := range host.Replica.Epochs() {
-		getSite(newest.Site).MemberCount += len(newest.Members)
-		getSite(newest.Site).FreeEstimate += host.Refill.EstimateFreeCount(newest.Domain)
+		site, freeCount := getSite(newest.Site), host.Refill.EstimateFreeCount(newest.Domain)
 		if host.Refill.MayLackReports(newest.Domain) {
-			getSite(newest.Site).IsFreeUnknown = true
+			site.IsFreeUnknown = true
+			if averageCount, isSpoke := spokeFreeCounts[newest.Domain]; isSpoke {
+				freeCount, site.IsFreeAveraged = averageCount, true
+			}
 		}
+		site.MemberCount += len(newest.Members)
+		site.FreeEstimate += freeCount
 	}
 	for name, explanation := range host.Reclaimer.ListMissingQuorums() {
 		getSite(name).QuorumError = explanation
@@ -96,6 +101,7 @@ func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Sit
 	for _, report := range unreachable {
 		site := getSite(report.Site)
 		site.UnreachableCount++
+		site.IsFreeAveraged = site.IsFreeAveraged && 2*site.UnreachableCount <= site.MemberCount
 		site.StrandedCount += report.OwnedCount
 	}
 	for _, owner := range host.Replica.Ring().ListOwners() {
