@@ -33,7 +33,7 @@ const (
 	roleLeaf
 	// roleSpoke knows its domain, and has roots of hubs as parents.
 	roleSpoke
-	// roleRoot knows its domain and the hubs, and has no parent.
+	// roleRoot knows its domain and the hubs.
 	roleRoot
 )
 
@@ -100,33 +100,33 @@ func (e *election) updateRoles() bool {
 	return true
 }
 
-// selectRootsOfOtherDomains sets the counterparts of a root, or the parents of a spoke's matchmaker.
+// selectRootsOfOtherDomains sets the role, and the counterparts and parents in other domains. In a fleet of few
+// domains, a spoke's matchmakers are roots, but they still need parents to order from another spoke.
 func (e *election) selectRootsOfOtherDomains(site string) {
-	e.role = roleRoot
-	linked := e.epochs
-	if e.hasHierarchy && len(e.epochs) > maxMeshedDomainCount {
-		layout := hubs.ComputeLayout(e.epochs)
-		linked = slices.DeleteFunc(slices.Clone(linked), func(newest *epoch.Epoch) bool { return !layout.IsHub(newest.Site) })
-		if !layout.IsHub(site) {
-			e.role = roleSpoke
-			ranking := layout.RankHubs(site)
-			slices.SortStableFunc(linked, func(first, second *epoch.Epoch) int {
-				return slices.Index(ranking, first.Site) - slices.Index(ranking, second.Site)
-			})
+	layout := hubs.ComputeLayout(e.epochs)
+	rankRoots := func(isIncluded func(*epoch.Epoch) bool) (rankings [][]hostid.Node) {
+		for _, newest := range e.epochs {
+			if newest.Domain != e.domain && isIncluded(newest) {
+				rankings = append(rankings, rankNodes(e.getRoster(newest.Domain).listRoots(), e.self))
+			}
 		}
+		return rankings
 	}
-	var rankings [][]hostid.Node
-	for _, newest := range linked {
-		if newest.Domain != e.domain {
-			rankings = append(rankings, rankNodes(e.getRoster(newest.Domain).listRoots(), e.self))
+	isMeshed := !e.hasHierarchy || len(e.epochs) <= maxMeshedDomainCount
+	if e.hasHierarchy && !layout.IsHub(site) && (!isMeshed || len(layout.Spokes) > 1) {
+		var rankings [][]hostid.Node
+		for _, hub := range layout.RankHubs(site) {
+			rankings = append(rankings, rankRoots(func(newest *epoch.Epoch) bool { return newest.Site == hub })...)
 		}
-	}
-	if e.role == roleSpoke {
 		// Consecutive parents are in different hubs, so the loss of one hub leaves a parent.
 		e.parents = interleaveNodes(rankings, maxRootCount)
-	} else {
-		e.counterparts = interleaveNodes(rankings, min(max(maxCounterpartCount/len(linked), 1), linkCount))
 	}
+	if !isMeshed && !layout.IsHub(site) {
+		e.role = roleSpoke
+		return
+	}
+	rankings := rankRoots(func(newest *epoch.Epoch) bool { return isMeshed || layout.IsHub(newest.Site) })
+	e.role, e.counterparts = roleRoot, interleaveNodes(rankings, min(max(maxCounterpartCount/(len(rankings)+1), 1), linkCount))
 }
 
 // interleaveNodes returns the first node of each ranking, then the second, and so on up to depth.

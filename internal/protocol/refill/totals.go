@@ -35,10 +35,15 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 		return current
 	}
 	e.parents = newReporter(host, shared.parentLinks, scopeChild, siteTiming, func() inventory {
-		if shared.role == roleSpoke {
-			return limitToExports(sources.sumGroup(publishedSilence))
+		switch group := sources.sumGroup(publishedSilence); shared.role {
+		case roleLeaf:
+			return group
+		case roleSpoke:
+			return limitToExports(group)
+		default:
+			// A root's offers reach its parents in the sum of its site.
+			return group.stripOffer()
 		}
-		return sources.sumGroup(publishedSilence)
 	})
 	e.group = newPublisher(host, groupTiming, func() []inventory { return []inventory{sources.sumGroup(publishedSilence)} },
 		func(current []inventory) int {
