@@ -127,10 +127,11 @@ func (b *balancer) rebalancePool() {
 	if selected != nil {
 		surplus = shares.countSurplus(selected.inventory)
 	} else if selected = sources.parents.drawSource(nil, func(inventory) int { return 1 }); selected != nil {
-		// A parent stands for all hubs.
+		// A parent stands for all hubs. Their totals lack recent small changes, so a spoke may take them a little
+		// below their targets. That does not make them order.
 		for _, hub := range sites {
 			if hub.Domain != domain {
-				surplus += max(0, int(shares.countFree(hub)-shares.computeTarget(hub)))
+				surplus += max(0, int(shares.countFree(hub)-rebalanceStopRatio*shares.computeTarget(hub)))
 			}
 		}
 	}
