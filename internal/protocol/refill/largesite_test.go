@@ -51,3 +51,15 @@ func TestRebalancingContinuesWhileASixthOfTheSiteIsSilent(t *testing.T) {
 	}
 	require.Greater(t, cluster.SumCounters()["refill.rebalancing_orders_sent"], initialCount)
 }
+
+// With few reports and slow waves, a host of a busy fleet can hear from nobody for a second.
+func TestSilenceInALargeFleetCausesNoEarlyRefusal(t *testing.T) {
+	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/20", 80)
+	host := others[0]
+	dropMessages(cluster, func(message *simulator.Message) bool { return message.From == host })
+	host.AllocateMany(refilltest.CountFree(host))
+	call := host.AllocateNext()
+	cluster.RunFor(time.Second)
+	cluster.InterceptMessage = nil
+	require.NoError(t, call.Wait().Err)
+}

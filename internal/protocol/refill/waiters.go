@@ -75,11 +75,12 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 
 // ComputeTimeout returns the loop time at which queued is refused. A host that
 // hears from its peers uses all of its time, because an early refusal could be needless.
-// So does a claim on a host with a link, because its first answer is the grant itself, and
-// a request on a delayed host that has a peer or a scan to wait for.
+// So does a host with a link, for a claim, whose first answer is the grant itself, and in a large fleet,
+// where it probes few peers. So does a delayed host that has a peer or a scan to wait for.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
 	isDelayed := t.delayedAt > queued.EnqueuedAt && (t.host.CountMembers() != 1 || t.host.Allocator.Quarantine.CountUnconfigured() > 0)
-	if t.contactAt > queued.EnqueuedAt || isDelayed || (queued.IsClaim && len(t.host.Network.Neighbors()) > 0) {
+	mayBeUnanswered := queued.IsClaim || t.host.CountMembers() > maxSmallHostCount
+	if t.contactAt > queued.EnqueuedAt || isDelayed || (mayBeUnanswered && len(t.host.Network.Neighbors()) > 0) {
 		return queued.Deadline - DeadlineMargin
 	}
 	return min(queued.Deadline-DeadlineMargin, queued.EnqueuedAt+isolatedTimeout)
