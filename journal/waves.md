@@ -1,0 +1,76 @@
+# Spreading the ring in waves
+
+## Problem
+
+At commit 4c224661 a steady host sent 14 pushes and summaries a second, and each woke a peer for about 135 µs. Every hop decoded a push, encoded it again for each link, and encoded it a third time for the log. Each pull sent a version vector with an entry per writer and scanned the ring: 64 kB and 7.5 ms at 20,000 hosts, even if it fetched nothing. Each pull also started an audit. Every gateway link carried every record, so a depot received each one several times. There were six ways to spread the replica: pushes, replays on direct links, pulls by vector, pulls by hash, audits and lazy summaries.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Only slower timers: a token bucket on the existing pushes | Built and not landed. With records a second apart, the replay on a direct link stopped working: 20 causal messages caused 237 pulls instead of 1. The vector's cost stayed. |
+| A numbered stream of waves per site, and a vector of stream positions | Not built. Each change of a root starts a stream, so the vector needs pruning, and a pruned vector no longer describes the replica. A restored disk can repeat a number. With 303 sites, each wave would carry 303 positions. |
+| Waves as a hint, and hashes for every causal message | Not built. Under load two rings differ by seconds of records, and a comparison of 10,000 records takes 850 kB and 97 ms. |
+| Keeping the encoded waves for catching up | Not built. They name hosts by member tables that a late reader no longer has. |
+| **One tree for the fleet, waves named by content, and a history of spans** | Chosen, `8f89149b`. |
+
+A wave's "number" is the digest of the ring that it produces. That removes the reason for the audit: a vector entry could be wrong after a restore, and a digest cannot.
+
+The hard part is the upper bound. To answer a pull, a host must know which of its records a wave may lack. Matching records by content fails when one is superseded on its way up. So a wave acknowledges an index of the child's history, and the parent translates its own acknowledged index through receipts. The history holds only spans, at 8 bytes each, and an answer reads the current records from the ring. The same history replaced the queue of pushes.
+
+[Gossip](../docs/internals/gossip.md) has the rules. `model/waves` checks eight of them, and the simulator checks each host's newest checkpoint against the ring of its wave. Neither covers the ID of a partial wave, which only `TestCausalMessageIncludesTheBacklogOfPartialWaves` exercises. The model was written after the first version of the code, and before it landed.
+
+## Each change's gain
+
+FIGURES
+
+**Catching up**, simulated, 30 hosts at 300 grants a second, as records pulled per new record:
+
+| | Site split | A tenth paused |
+|---|---|---|
+| Checkpoints alone | 6.4, and five comparisons by hash | 3.8 |
+| Also the peer's index that the link has already, and a denser sample of waves | under 4.2, none by hash | 1.9 |
+| Also a new token bucket when a link changes its role | under 4.2 | 1.6 to 1.75 |
+| The limit of the test with version vectors | 4.2 | 1.5 |
+
+So a pull no longer scans the ring, but it fetches more: the peer's uncovered records, of which the host may have some.
+
+**The tree**, simulated, 300 hosts in three sites with 2% of a core each, per host after the root is killed, over three seeds:
+
+| | Frames | Changes of a parent |
+|---|---|---|
+| First version: one entry per site, the one with the least node ID | 280 to 790 | 20 to 56 |
+| Any number of entries into a hub; a working parent is kept unless another gains two levels | 216 to 375 | 13 to 23 |
+| A new root waits longer, the greater its node ID | 142 to 163 | 9 to 11 |
+| For 1.5 s, at most three more levels under the same root | 33 to 41 | 2.5 to 3.2 |
+| **At most two** | 25 to 28 | 1.9 to 2.4 |
+| At most one | 21 to 26 | 1.8 to 2.2 |
+
+One more level would often forbid the only other parent, which is one level deeper.
+
+## Wrong guesses
+
+- **I expected the count to infinity to be harmless.** The tree of one site had a hold-down of 50 ms, which is enough on an idle network. Across sites and on busy processors it is not. With 400 real daemons, the first version changed each host's parent 33 times in `mass-failure`, and pulled ten records for each new one.
+- **One entry per site looked best for thin links.** But a spoke has one link anyway, and each link that a rebooted host opened to another site could become the entry and rebuild its whole site, twice.
+- A link that became the parent kept the token bucket of its lazy summaries. The last record after a heal then took 6.3 s instead of under 3.5 s.
+- A checkpoint first skipped over pulled records although some were in the peer's uncovered spans. A child's receipt could then have counted as covered. Those spans now precede the records in the history.
+
+## What it costs
+
+- Under load a record takes up to 3.5 s to the last host instead of 0.5 s. On a quiet fleet it still leaves at once.
+- The parent's timeout of 750 ms is gone, because a timeout must not add work. A paused host delays its subtree until its links fail, after 5 to 7 s.
+- A causal message on any link but that to the parent costs its receiver one round trip.
+- The history takes up to 2 MB.
+- Below cluster version 5 every link pushes, and an older daemon's vector does not advance for upgraded hosts.
+
+## Reaching a fresh address
+
+A donor and its recipient learn a grant in the same exchange, and each updates its routes at once. With BGP each announces its own routes, so gossip plays no part. Otherwise each previous owner forwards. `TestAddressIsReachableThroughAChainOfGrantsThatNoGossipHasSpread` kills the daemons of the sender and of the earlier owners, and passes three previous owners in the modes `all`, `auto` and `vxlan`. ROUTING
+
+No host forwards for a takeover, so an epoch with takeovers ignores the token buckets. Two gaps remain under load, each up to the delay of a wave: an address that moves four times through the tunnel, and a donor that stops forwarding right after its grant.
+
+## Not done
+
+- **Floods on the tree only.** Refill and membership no longer flood after a timeout. The remaining floods were 0.4 of 33 frames per host and second in `mass-failure`, and most are sent once, so losing a paused host's subtree would cost more than the other links do. The budget and the filter stay for them.
+- A resumed host starts its pull after at most 2.5 s. Spreading those pulls further gained nothing measurable in the prototype.
+- A new link still pulls its peer's uncovered records, because observers wait for that pull. In a simulated mass failure those were a third of the pulled records.
