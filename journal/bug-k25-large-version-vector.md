@@ -9,3 +9,5 @@
 **Test.** `TestRingWhoseVectorExceedsAFrameIsPulled`, which also limits the records of a later pull.
 
 **Cost.** Above that limit a pull takes the round trips of a hash comparison. The formats are unchanged.
+
+**Later.** [Waves](waves.md) removed the vector, this limit and the test. A query now names at most 50 waves.

@@ -45,3 +45,7 @@ The other cases of [assumption 6](../docs/safety.md#6-a-snapshot-does-not-lack-o
 | Its acceptance of an epoch | forms a quorum with the voter that missed the round | Two values for that epoch |
 
 In the first, the voters see what they would if the donor had completed the export and died. The others could be closed by excluding a rebooted voter from quorums, but a site could then not recover from a power failure.
+
+## Later
+
+[Waves](waves.md) replaced the version vector. Records have sequences only below cluster version 5.

@@ -71,3 +71,7 @@ Encoding and loading a ring of 100,000 ranges now allocate 2.5 and 14.7 MB inste
 | Highest resident memory in that run | 26.3, 26.5, 26.9 MB | 31.6, 31.4, 31.6 MB |
 
 Less garbage did not shorten the restart. Of the event loop's samples, 57% is the replica's log entries, 26% the allocator's. Of 32 MB in a later run with 20 daemons, 14.5 MB were pages of the executable and 10 MB live heap, of which the ring had 3 MB. Over half of the garbage came from operations on address sets, and under a tenth from gossip.
+
+## Later
+
+[Waves](waves.md) replaced the tree per site, its timers and the replay on direct links.

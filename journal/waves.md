@@ -22,7 +22,28 @@ The hard part is the upper bound. To answer a pull, a host must know which of it
 
 ## Each change's gain
 
-FIGURES
+**Simulated**, `BenchmarkGossip`, 1,800 hosts in three sites, one seed, at 100 and at 1,000 grants a second. It runs for 4 s, so it includes the token buckets' burst.
+
+| | Frames per host and second | B/s per host | Slowest record |
+|---|---|---|---|
+| Before, `9bfa6016` | 16.6; 18.9 | 2,103; 12,135 | 0.47 s; 0.49 s |
+| Waves | 7.6; 9.0 | 1,402; 9,363 | 1.6 s; 1.9 s |
+
+Under a lasting load of 100 grants a second, 5,900 simulated hosts in 102 sites sent 2.0 frames and 1.1 kB per host and second, without a pull. While the root and 400 others were paused, they sent 7.3 frames a second.
+
+`BenchmarkLearnedRecord` is the real time to receive, merge, log and relay a record, with the simulator's overhead, in three alternating runs on a loaded machine: 2.6, 1.8 and 2.7 µs before, and 0.88, 0.84 and 1.2 µs with waves.
+
+**Real daemons**, `mass-failure` with 340 on six cores, one run each. Other changes landed between the two, and the first was built with cgo, so only the overlay's own counters compare.
+
+| Per host and second | First version of the tree | With its repair, `968f2e99` |
+|---|---|---|
+| Notices of the tree | 7.5 | 0.18 |
+| Summaries | 4.8 | 1.6 |
+| Pushes and waves | 3.1 | 1.85 |
+| Records pulled; of those, new | 155; 35 | 23; 13 |
+| All frames; refusals in the run | 33; 989 | 21; 0 |
+
+Random compaction thresholds (`dad0a834`) were not measured by themselves.
 
 **Catching up**, simulated, 30 hosts at 300 grants a second, as records pulled per new record:
 
@@ -65,7 +86,7 @@ One more level would often forbid the only other parent, which is one level deep
 
 ## Reaching a fresh address
 
-A donor and its recipient learn a grant in the same exchange, and each updates its routes at once. With BGP each announces its own routes, so gossip plays no part. Otherwise each previous owner forwards. `TestAddressIsReachableThroughAChainOfGrantsThatNoGossipHasSpread` kills the daemons of the sender and of the earlier owners, and passes three previous owners in the modes `all`, `auto` and `vxlan`. ROUTING
+A donor and its recipient learn a grant in the same exchange, and each updates its routes at once. With BGP each announces its own routes, so gossip plays no part. Otherwise each previous owner forwards. `TestAddressIsReachableThroughAChainOfGrantsThatNoGossipHasSpread` kills the daemons of the sender and of the earlier owners, and passes three previous owners in the modes `all`, `auto` and `vxlan`. With the sender's daemon stopped, `BenchmarkGrantedAddress` takes 0.9 ms at p99, over one previous owner.
 
 No host forwards for a takeover, so an epoch with takeovers ignores the token buckets. Two gaps remain under load, each up to the delay of a wave: an address that moves four times through the tunnel, and a donor that stops forwarding right after its grant.
 

@@ -155,7 +155,7 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	if err := p.checkCluster(l.peer.Name, body.Cluster); err != nil {
 		return err
 	}
-	if body.Cluster == 0 && (l.peerCluster != 0 || body.Flags != 0 || len(body.Epochs) > 0 || body.Digest != 0) {
+	if body.Cluster == 0 && (l.peerCluster != 0 || body.Flags != 0 || len(body.Epochs) > 0 || body.Digest != 0 || body.Head != 0) {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster

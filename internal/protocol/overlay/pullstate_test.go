@@ -95,3 +95,24 @@ func TestAnswerPlacesOnlyEarlierWavesInTheHead(t *testing.T) {
 		require.Equal(t, expected, reply.IsInHead, "base %d", base)
 	}
 }
+
+func TestDaemonAtClusterVersion4CanPullByVector(t *testing.T) {
+	t.Parallel()
+	f := startClusterAt(t, replica.Version4, 1, fleetCIDR, 2)
+	author := f.hosts[0]
+	covered := f.generateRecords(author, 1)
+	require.NoError(t, author.state.WriteRecords(covered))
+	expected := f.generateRecords(author, 1)
+	require.NoError(t, author.state.WriteRecords(expected))
+	// The second bit marks the record's sequence as an entry of the vector.
+	vector := compact.Encode(covered, author.state.Epoch)
+	vector.Sequences[0] |= 2
+	reply, err := answerVectorQuery(author.fetcher.epochs, &query{Vector: &vector}, localPageSize)
+	require.NoError(t, err)
+	require.Equal(t, expected, reply.Ring.Records)
+
+	vector.Batch.Tables[0].Number++
+	reply, err = answerVectorQuery(author.fetcher.epochs, &query{Vector: &vector}, localPageSize)
+	require.NoError(t, err)
+	require.True(t, reply.LacksTable)
+}
