@@ -28,7 +28,7 @@ No start was refused. In `mass-failure`, 886, 501 and 474 starts waited before, 
 
 ## What failed
 
-- **A round every 30 s.** In `TestBurstOnSlowDisksWaitsOnlyForTheRunningSync`, with syncs of 350 ms, 8 of 400 seeds refused starts instead of none. A round had begun during the burst, and orders waited for its syncs. The interval is now a minute, and the first request waits 2 s, so that test no longer meets a round. The cause remains: on such disks, any round during a burst can cause refusals.
+- **A round every 30 s.** In `TestBurstOnSlowDisksWaitsOnlyForTheRunningSync`, with syncs of 350 ms, 8 of 400 seeds refused starts instead of none. A round had begun during the burst, and orders waited for its syncs. The interval is now a minute, and the first request waits 2 s, so that test no longer meets a round. The cause was [removed later](unicast-rounds.md).
 - **A round after every founding.** An empty log has the count 1, which looked like a change.
 - **An extension key for the counts** was dropped before it was built. Each change would resend the counts of all suspended members.
 

@@ -1,5 +1,7 @@
 # How quorum writes reach the voters
 
+The floods and `resume` below were later replaced: see [unicast-rounds.md](unicast-rounds.md).
+
 ## Problem
 
 An admission or an export must reach 11 of 21 voters. The first version flooded both through the site, because a flood works over any path and needs no new connection. But it costs a frame on every link. A profile of an import and a count for the fragmentation benchmark (37,000 single exports) showed that exports were the limit on scale.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
 )
 
@@ -20,10 +21,26 @@ const (
 	massJoinGrowth = 6
 )
 
-// isInMassJoin reports whether several or all of this host's neighbors are joining too.
+// isInMassJoin reports whether several or all of this host's neighbors are joining too, and may outnumber the members.
 func (a *admitter) isInMassJoin() bool {
 	count := a.countJoiningNeighbors()
-	return count >= 2 || (count > 0 && count == len(a.network.Neighbors()))
+	hasJoiningNeighbors := count >= 2 || (count > 0 && count == len(a.network.Neighbors()))
+	return hasJoiningNeighbors && isYoung(a.identity.findOwnDomain())
+}
+
+// isYoung reports whether newest is nil, lacks voters, or has gained a quarter of its members in its last rounds.
+func isYoung(newest *epoch.Epoch) bool {
+	const recentEpochCount, recentShareDivisor = 2, 4
+	if newest == nil || len(newest.Voters) < epoch.MaxVoterCount {
+		return true
+	}
+	recentCount := 0
+	for _, member := range newest.Members {
+		if member.ID.Epoch != epoch.FounderEpoch && member.ID.Epoch+recentEpochCount >= newest.Number {
+			recentCount++
+		}
+	}
+	return recentShareDivisor*recentCount > len(newest.Members)
 }
 
 func (a *admitter) countJoiningNeighbors() int {
