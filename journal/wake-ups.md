@@ -12,26 +12,39 @@
 
 Each row turns one change off in one executable: preset `fleet`, 40 daemons on one core with `GOMAXPROCS=1`, 25 s, tmpfs. Three such fleets ran at a time on a shared machine. Every run is listed.
 
-| Without | CPU per daemon, % of a core | Frames/s |
-|---|---|---|
-| Nothing | 0.31, 0.33, 0.29 | 8.7, 8.6, 8.6 |
-| One `timerfd` for the frequent timers, watched by the poller like a socket | 0.43, 0.46 | 8.6, 8.6 |
-| Raw system calls on links | 0.34, 0.40 | 8.9, 8.8 |
-| No heartbeat after another frame | 0.34 | 9.6 |
-| A common tick for periodic work and the history | 0.33, 0.32 | 8.7, 8.3 |
-| Timer slack for `sysmon` with one processor | 0.30, 0.34 | 8.7, 8.5 |
-| All five | 0.55, 0.60, 0.54 | 10.2, 9.8, 10.0 |
+| Without | CPU per daemon, % of a core | The same, linked with cgo | Frames/s |
+|---|---|---|---|
+| Nothing | 0.31, 0.30, 0.31 | 0.31, 0.33, 0.29 | 8.6 to 8.9 |
+| One `timerfd` for the frequent timers, watched by the poller like a socket | 0.35, 0.33 | 0.43, 0.46 | 8.5 to 8.8 |
+| Raw system calls on links | 0.35, 0.32, 0.35 | 0.34, 0.40 | 8.7 to 9.1 |
+| Timer slack for `sysmon` with one processor | 0.31, 0.31, 0.33 | 0.30, 0.34 | 8.5 to 8.8 |
+| A common tick for periodic work and the history | 0.30, 0.32 | 0.33, 0.32 | 8.3 to 8.7 |
+| No heartbeat after another frame | 0.30, 0.29 | 0.34 | 9.6 to 10.2 |
+| All five | 0.55, 0.56, 0.54 | 0.55, 0.60, 0.54 | 9.7 to 10.2 |
 
-The last three are within the noise at this load. The slack matters while a daemon is busy, because `sysmon` then polls every 70 µs. It would delay group commits with one processor, so a host with one CPU now runs two.
+The first three overlap, because each reduces the wake-ups of `sysmon`. The CPU gains of the last three are within the noise. The slack would delay group commits with one processor, so a host with one CPU now runs two.
+
+**A wrong measurement.** The first executables came from a plain `go build`, which links cgo and so cannot set the slack. That showed only when the request path seemed to need twice the context switches, for which we first blamed the commit's timer. In the next table, only the first and last rows used a static executable.
 
 Two more changes were not measured separately. A keeper appends a change count at once, and needs one timer instead of two. The leak collector, which took up to 0.25 ms/s, no longer copies every allocation of the last minute every 5 s.
 
 | `mass-failure`, 400 daemons on 6 cores, seed 8401, one run each | Needless refusals | Slowest, s | Frames/s | CPU, % |
 |---|---|---|---|---|
 | Before | 1,333 | 6.8 | 103 | 1.25 |
-| These changes and [N443](bug-n443-start-behind-peers.md) | 0 | 1.6 | 34 | 0.84 |
+| The timers, sockets and heartbeats, with [N443](bug-n443-start-behind-peers.md) | 0 | 1.6 | 34 | 0.84 |
 | The same with the address history, later, under more load from other programs | 534 | 2.9 | 48 | 1.11 |
 | Also the new refill, rounds and waves | 0 | 1.6 | 24 | 0.76 |
+| Also a stabler tree, random snapshot thresholds, and the rest of this page | 1 | 2.002 | 22 | 0.66 |
+
+The last run missed the limit of 2 s. No row meets the targets of 15 frames and 0.6%.
+
+| Request path on a real disk, 600 held addresses, three alternating runs, µs | Before | After |
+|---|---|---|
+| One client, median | 649, 695, 540 | 660, 697, 574 |
+| 64 clients, median | 2,225, 2,410, 1,876 | 2,170, 2,578, 1,955 |
+| 64 clients, p99 | 6,137, 6,275, 5,930 | 7,640, 8,579, 5,822 |
+
+"After" includes the address history and pools. An earlier series had medians up to 14% higher with 64 clients. The higher p99 was not traced; turning the `timerfd` off did not lower it.
 
 **Cost.** `sysmon` also preempts goroutines. While it sleeps, a long callback that makes no system call is not preempted. A second processor serves requests meanwhile, unless `GOMAXPROCS` is 1. The allocation log and the history are written up to 0.5 s after a request instead of 0.1 s.
 
