@@ -1,0 +1,52 @@
+package refill_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// countRefusalsInBurst makes each of 24 saturated hosts start one container for each of 16 new pools within a second.
+// Without namesPools, the containers take ordinary addresses.
+func countRefusalsInBurst(t *testing.T, namesPools bool) (refusalCount int) {
+	const poolCount = 16
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/19", AllowsLateReplies: true}, 8, 8, 8)
+	for index := range poolCount {
+		cidr := fmt.Sprintf("10.32.%d.0/24", 2*index+1)
+		require.NoError(t, cluster.Hosts[0].AddPool(fmt.Sprint("pool-", index), cidr, "").Wait().Err)
+	}
+	cluster.RunFor(10 * time.Second)
+	cluster.Network.CPUShare = 0.002
+	var calls []*simulator.Call[block.Offset]
+	for index := range poolCount {
+		pool := block.DefaultPool
+		if namesPools {
+			pool = fmt.Sprint("pool-", index)
+		}
+		for _, host := range cluster.Hosts {
+			calls = append(calls, host.AllocateFrom(pool))
+		}
+		cluster.RunFor(time.Second / poolCount)
+	}
+	for _, call := range calls {
+		if call.Wait().Err != nil {
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+func TestFirstStartsInManyPoolsOnSaturatedHostsAreServed(t *testing.T) {
+	require.Zero(t, countRefusalsInBurst(t, false))
+	var err error
+	if count := countRefusalsInBurst(t, true); count > 0 {
+		err = fmt.Errorf("%d first starts were refused", count)
+	}
+	knownbug.ExpectFailure(t, "N445", err, "first starts were refused")
+}

@@ -1,0 +1,65 @@
+# Named pools
+
+## Problem
+
+Firewalls and partners admit traffic by source range, so users need a range per team, environment or site. The only way was a static address per container: 100 of them added 102 routes, and were refused in a split. Docker's subnet filter fetched nothing in advance, and served 8 starts after an isolation where the default pool served 1,846 (simulated). Other allocators keep their pools in a central store. [The manual](../docs/internals/pools.md) has the design that replaces both.
+
+## Exclusivity
+
+`model/plan/pools.pml` was written first. It has 303,860 states, with a cut-off owner, a takeover, the loss of the deciding domain and a delayed second step. Each of its five rules has a counterexample when it is removed. It does not model restored disks.
+
+| Decision | Alternative | Why not |
+|---|---|---|
+| `pool add` activates a range although other containers still have addresses in it, and names them. | Stay pending until they have ended | A /20 of a block that is 70% full has about 2,900 such containers, some of which run for months. The pool would be unusable until the last had restarted. The operator opens the firewall only after reading the list. |
+| `pool remove` waits for the pool's last allocation. | Name them, as `pool add` does | The firewall must stay open for those containers, so it would admit any container that got a neighboring address. |
+| A removed pool's addresses go to any request. | End in a reservation | Users expect the space back, and `reserve` before the last step gives the other behaviour. |
+| A pool is identified by its name. | A number that is never reused | A plan that is lost with its domain could reuse the number. A name needs no such rule, because a removed pool has no allocation. |
+| A transition has a random stamp. | The plan's revision | A change does not know its revision before it is decided. |
+| An allocation logs its pool. | Derive it from the address | A retry of a container from before `pool add` would be refused, or any retry could bypass a pool. |
+| A pool lies in an existing block. | Add the block in the same revision | `block add` has guards of its own. Two commands do the same. |
+
+Static reservations did not become pools, and the subnet filter stays. A Docker network on one of several blocks shares that block with ordinary requests, which no exclusive pool can express.
+
+## Free space
+
+The market of `protocol/refill` runs once per pool, behind a network that wraps its messages. So matchmaking has no second implementation.
+
+**Matchmakers.** Sharing all of a site's matchmakers needs no new link. But their sums go from each to each: by arithmetic, 32 pools with 75 matchmakers and one update in 4 s cost 8 frames per host and second among 1,800 hosts, more than the whole budget of 6. That design was not built. Three matchmakers per pool and site cost a dial at a host's first start instead.
+
+**Completeness.** A matchmaker floods only if a donor may be missing, which the default pool detects by counting hosts. Few hosts report a named pool, so a full one would have flooded the fleet every 400 ms. Its reports count addresses instead, and the ring says how many there should be.
+
+**Shares.** The default balancer works on means per host, and ignores shares under 4 addresses, so it cannot serve a site in which no host reports. The first version on sums had two faults:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| With 19 sites, a pool that began in two depots stayed there. The totals omit the spokes, so every target was 0. | A test with spokes | Hubs scale their totals to the pool's size, and collect the surplus of spokes. |
+| Two sites exchanged the addresses of an 8-address pool again and again. A change by one address is reported late, so a matchmaker ordered three times on the same counts. | The campaign | No second order until the site's counts have changed. A tiny pool in 2 or 3 sites then settles within 15 exports in each of 40 seeds; without the rule, one seed needed 20. |
+
+**Not built:** returning a pool's fragments, moving the addresses of hosts that do not use a pool to its matchmakers, and a setting that fetches a pool before a host's first start.
+
+## Measurements
+
+The preset `pools` has 32 pools of 256 to 4,096 addresses, each 80% full, with at least 4 free addresses per host that uses it. It ran once for each row, with 400 real daemons on 6 cores. Other work shared the machine, and the runs are of different commits of one hour.
+
+| Measure | Target | Result |
+|---|---|---|
+| An allocation from a pool, at the socket of a daemon with 32 pools and its log in memory; ratio of the medians of 6,000 alternating pairs, three times | ≤ 1.05 | 1.016, 1.024, 1.035 (about 205 µs) |
+| Starved, apart from a host's first start in a pool | ≤ 0.5% | 0 of 4,895; 1 of 4,895 through a split of the sites, without a refusal |
+| A host's first start in a pool, p50 and p99 of 271 | p99 ≤ 10 ms plus two round trips | **Missed:** 3.3 and 29 ms; 3.6 and 173 ms through the split. These include the starts that needed another site. |
+| The median host that uses no pool, against the same starts without pools: frames sent; resident memory | ≤ 1.05, apart from ring records | 1.12; 1.07. Both include the records of about 6,800 ranges, which were not separated. Its links were 8 in both. |
+| Frames per host and second, mean of all hosts | | 16.9 with pools, 9.1 without |
+
+About a tenth of the hosts that use no pool are matchmakers of some, and do pay for them. So does an earlier owner of a pool's CIDR, until its addresses are taken. In the split, the fleet made about 32,000 dials; we infer that many were redials between the pools' matchmakers.
+
+The first version filled the pools in 20 s and collapsed, which is now the preset `pools-burst` and the open bug [N445](bug-n445-first-starts-in-many-pools.md). Two changes followed from that run. The fill changed too, so their gains are not separate:
+
+| Change | Before | After |
+|---|---|---|
+| A search probes only the pool's owners. A host had probed all its neighbors while it dialed its matchmakers. | 89,034 probes in the fill of 20 s | 4,385 in that fill with half as many hosts |
+| Small changes of a pool's counts wait four times as long. | 193,000 reports and totals in the measured minute | 67,000 |
+
+In the allocator alone, a cycle of an allocation and its release takes 2.7 to 2.8 µs without a pool, also beside 32 pools, and 2.7 to 4.1 µs in a pool, whose name is one more log entry (`BenchmarkPoolCycle`).
+
+## Kubernetes
+
+The plugin checks a pod's choice against a map in its own configuration, as it does for static addresses. That map survives a reboot, and costs a start no further file. A mounted ConfigMap would have taken up to a minute to arrive, during which an annotated namespace's pods would have started outside their pool; so the agent watches it. A pod that is created within about a second of its namespace's annotation can still do so. Closing that needs a request to the API server in each start, or an admission webhook.
