@@ -21,7 +21,7 @@ Holders are the unfenced members, not the active ones. Otherwise a mass failure 
 
 The repair rate follows from the same numbers. At 16 kB/s, 180 MB take 3 hours; the estimate for losing the other two holders meanwhile is 0.3% per departure, or 20% in 30 days. At 256 KiB/s it is under 0.1% in 30 days.
 
-**The source of events.** The design review proposed feeding the history from the write-ahead log. Its entries have no wall-clock time, and adding one changes the stored format and the request path. A second event queue in the allocator costs one slice append. It is separate from the log's queue, so a blocked standard error makes no gap. A crash loses up to 200 ms of events, which is reported as a gap.
+**The source of events.** The design review proposed feeding the history from the write-ahead log. Its entries have no wall-clock time, and adding one changes the stored format and the request path. A second event queue in the allocator costs one slice append. It is separate from the log's queue, so a blocked standard error makes no gap. A crash loses up to 0.5 s of events, which is reported as a gap.
 
 **No compression.** A typical batch has one or two events, and most of its bytes are random IDs. Without compression a search by name skips a segment with one `bytes.Contains`.
 
