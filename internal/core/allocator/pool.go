@@ -211,20 +211,23 @@ func (v PoolView) Counts() Counts {
 }
 
 // WatchFreeCount posts callback to the event loop, once, as soon as the pool's count of ready and
-// delayed addresses is below minFree or above maxFree. It replaces the pool's previous watch.
+// delayed addresses is below minFree or above maxFree, or is 0 while its other free addresses appear or end.
+// It replaces the pool's previous watch.
 func (v PoolView) WatchFreeCount(minFree, maxFree int, callback func()) {
 	a := v.allocator
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if pool := a.getPool(v.name); pool != nil {
-		pool.watch = watch{minFree, maxFree, callback}
+		pool.watch = watch{minFree, maxFree, pool.index.CountFree(hold.TierPinned) > 0, callback}
 		a.checkWatches()
 	}
 }
 
 type watch struct {
 	minFree, maxFree int
-	callback         func()
+	// hasAnyFree includes the deferred and pinned addresses.
+	hasAnyFree bool
+	callback   func()
 }
 
 func (a *Allocator) checkWatches() {
@@ -232,7 +235,9 @@ func (a *Allocator) checkWatches() {
 		if pool.watch.callback == nil {
 			continue
 		}
-		if freeCount := pool.index.CountFree(hold.TierDelayed); freeCount < pool.watch.minFree || freeCount > pool.watch.maxFree {
+		freeCount := pool.index.CountFree(hold.TierDelayed)
+		hasLastResortChanged := freeCount == 0 && (pool.index.CountFree(hold.TierPinned) > 0) != pool.watch.hasAnyFree
+		if freeCount < pool.watch.minFree || freeCount > pool.watch.maxFree || hasLastResortChanged {
 			a.fireWatch(pool)
 		}
 	}

@@ -189,3 +189,12 @@ func TestBurstBeyondTheSitesSpaceIsServedInTime(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K34", violation, "the slowest start took")
 }
+
+func TestReleasedPinnedAddressIsFoundWithoutAFlood(t *testing.T) {
+	runOnFullClusters(t, "10.32.0.0/24", []int{3, 3}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
+		cluster.RunFor(time.Minute)
+		releaseStaticAddresses(sites[1][0], 2)
+		require.Equal(t, 2, sites[0][0].AllocateMany(2))
+		require.Zero(t, cluster.SumCounters()["refill.queries_flooded"])
+	})
+}
