@@ -74,7 +74,7 @@ All figures are simulated. The latency is that of the last start; its deadline i
 
 No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames instead of 14.3 with 8 round trips for both; the cause was not found. On 1% of a core, 3 of 9 unchanged runs and 4 of 9 with 16 round trips ended because a request had no answer within 2 s.
 
-**The searches are gone.** That left one of 7,200 seeds (3652), and 18 of 100 seeds on which all hosts had had recent starts. Both had one cause: a waiting host searched because time had passed. Matchmakers now know all space, and a full block without a fault has a flood at most every 10 s per site; see [matchmakers-know-all-space.md](matchmakers-know-all-space.md). `TestStartAmongBusyHostsThatAllOrderIsServed` passes on its 128 seeds.
+**The searches are gone.** That left one of 7,200 seeds (3652), and 18 of 100 seeds on which all hosts had had recent starts. Both had one cause: a waiting host searched because time had passed. Matchmakers now know all space, and a full block without a fault has a flood at most every 10 s per site; see [matchmakers-know-all-space.md](matchmakers-know-all-space.md). `TestStartAmongBusyHostsThatAllOrderIsServed` passes on 800 seeds (`-busy-seed-count`), and the test of the searches on seeds up to 900 and on 3652.
 
 **Still open.**
 

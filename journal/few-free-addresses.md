@@ -1,6 +1,6 @@
 # Refill with 5 to 13 free addresses per host
 
-All figures are simulated. `zones` ran with `-hosts 250 -sites 2`, which keeps the addresses and starts per host of the 16,000-host preset, and `waves-75` with 113 hosts. Each cell is seed 1 unless it lists several. Both presets served for tuning.
+Figures are simulated unless a section says otherwise. `zones` ran with `-hosts 250 -sites 2`, which keeps the addresses and starts per host of the 16,000-host preset, and `waves-75` with 113 hosts. Each cell is seed 1 unless it lists several. Both presets served for tuning.
 
 ## Early reuse
 
@@ -60,6 +60,19 @@ With four addresses as the threshold, reports fell no further, and two starts wa
 | Also return fragments in their reuse delay | 38.7, 39.6, for 18% more records |
 
 [size-classes.md](size-classes.md) rejected "size first" for its early reuse. The target now concerns reuse within 10 s, which stays under 0.3% here, and the routes. The threshold for a common class stays, because only 1,800 hosts showed its purpose.
+
+Two further seeds ended with 38.7 and 41.8, so **the target of 40 is met only on average, within the noise.**
+
+## On real daemons
+
+One run each, of 340 daemons on 6 cores.
+
+| Preset, commit | Starved, %; in the worst window | Reused within 10 s, % | CIDRs per host |
+|---|---|---|---|
+| `waves-75`, caaabcf5 | 0; 0 | 0 | 27.1 |
+| `zones`, 2b5e413b | 0.44; **0.91** | 1.4 | 8.6 |
+
+That `waves-75` reached only 73% full, and each of 340 hosts may return five times as many fragments as one of 1,800. `zones` misses the target of 0.1%. Its 52 starved starts were not traced. They can include the first starts of 34 joiners and moves of stable addresses between sites, neither of which the simulator counts.
 
 ## Defragmentation in a large fleet
 

@@ -20,7 +20,19 @@ Matchmakers also had √N links to each other, and one or two to each other site
 
 The parts of the second row were not measured separately. At 2% of a core the fleet stays saturated, so these rows compare designs, and predict no real count.
 
-400 real daemons on 6 cores, `mass-failure`, seed 8401, one run at 3533aab9: no needless refusal, no refusal on a host without a fault, and 0.24% of those hosts' starts starved. 193 starts were refused on hosts with a fault, after at most 1.63 s.
+## On real daemons
+
+`mass-failure`, seed 8401, on 400 daemons and 6 cores. Each row is one run, and the later commits also have the new gossip and membership.
+
+| Commit | Refused | Needless | On hosts without a fault: refused; starved | Slowest refusal, s |
+|---|---|---|---|---|
+| 3533aab9 | 193 | 0 | 0; 0.24% | 1.63 |
+| 2b5e413b | 5 | 5 | 5; 0.37% | 1.41 |
+| 070e990f | 255 | 164 | 0; 0.01% | 2.99 |
+
+**The last two miss the target.** Four refusals of the second run came after about 1 s. We infer that the host had heard from no peer for 0.85 s, which fewer reports and slower waves make likely. A host of a large fleet that has a link now uses its whole deadline. In the third run, 249 refusals were on one host just after its pause, whose starts waited for a processor. Where its time went was not traced.
+
+An upgrade of 40 daemons from commit 4c224661, through a burst and a split, starved no start.
 
 ## The design
 
@@ -45,6 +57,10 @@ The parts of the second row were not measured separately. At 2% of a core the fl
 - **A resuming root as the site's searcher** hid what it found, because it strips its offers. A matchmaker also ignored its own host's space if its report to itself was lost.
 - **Collecting pinned addresses for an export** removed their pins, also in a site that had no quorum to export them. The owner now exports a last resort itself.
 - **The flood that repairs a lost report** ran every 200 ms at version 4, because the translated probe looked like a subnet's. Three of the 256 seeds of K28 showed it.
+- **A silent source left the published sums after 12 ms,** and an order for a reserve was repeated after 100 ms. On slow hosts both fed the overload, and 2 of 400 seeds of K28's busy hosts refused a start. With a second for each, none of 800 does.
+- **A released pinned address caused no report,** because the allocator's watch did not count it. The flood that repairs lost reports hid that, until campaign seed 21660.
+- **Depots of a fleet of up to nine sites** had no parents, and cannot link to each other. Only floods found another depot's space, too late for a burst on a thin link.
+- **A claim reached a new owner before its record,** once waves took seconds. It now carries that record.
 - **Results wait at every hop** for the sync of that matchmaker's log. With syncs of 350 ms, 2 of 400 seeds refused a start; the search had hidden that. A donor with a link to a waiting host now sends the grant directly too, and none does.
 
 Tried under overload (`mass-failure`, 225 hosts, `-cpu 0.02`, refusals on seeds 1 to 3):
