@@ -65,7 +65,8 @@ type Handler func(from hostid.Node, payload []byte) error
 // Observer receives overlay events. Any field may be nil.
 type Observer struct {
 	// Connected reports that a link to peer is established and that the local
-	// replica includes all that the peer's held when the link opened.
+	// replica includes all that the peer's held when the link opened. On a confirmed host that
+	// follows the waves, this and Synchronized may precede the peer's records in flight.
 	Connected func(peer Peer)
 	// Synchronized reports, once per link of any purpose, that the local replica
 	// includes a state of the peer's that has a genesis. On a link that opened

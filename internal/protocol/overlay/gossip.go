@@ -13,7 +13,11 @@ func (o *Overlay) assembleGossip() {
 	o.pulls = &puller{localHost: o.localHost, links: o.links, tree: o.tree, waves: o.waves, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
 	o.pushes = &pusher{localHost: o.localHost, links: o.links, tree: o.tree, waves: o.waves, epochs: epochs, pulls: o.pulls}
 	o.waves.pushes, o.waves.pulls = o.pushes, o.pulls
-	o.tree.handleRoleChange, o.tree.handleUpdate = o.pushes.handleRoleChange, o.waves.handleTreeUpdate
+	o.tree.handleRoleChange = o.pushes.handleRoleChange
+	o.tree.handleUpdate = func() {
+		o.waves.handleTreeUpdate()
+		o.pulls.schedulePulls()
+	}
 	o.tree.task = env.NewTask(o.environment, o.tree.updateTree)
 	o.fetcher.task = env.NewTask(o.environment, o.fetcher.fetchEpochs)
 	o.waves.task = env.NewTask(o.environment, o.waves.startWave)
@@ -26,7 +30,7 @@ func (o *Overlay) gossipChange(change replica.Change) {
 		// The frames in flight describe records of the dropped blocks.
 		o.links.cancelLinks()
 	}
-	o.pulls.changedCount += len(change.Changed)
+	o.pulls.changedCount, o.pulls.changedAt = o.pulls.changedCount+len(change.Changed), o.environment.Now()
 	o.pushes.queueChange(change)
 	if change.Genesis != nil || change.Epoch != nil {
 		o.fetcher.scheduleFetch()

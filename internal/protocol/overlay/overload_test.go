@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"ringlet/internal/core/messaging"
 )
 
 func TestOverloadWithoutAFaultCausesFewPulls(t *testing.T) {
@@ -16,4 +18,36 @@ func TestOverloadWithoutAFaultCausesFewPulls(t *testing.T) {
 	f.runUntil(30*time.Second, "convergence", f.isConverged)
 	assert.Less(t, f.counters["overlay.parents_changed"], uint64(len(f.hosts)))
 	assert.Less(t, f.counters["overlay.records_pulled"], f.counters["overlay.records_pushed"]/4)
+}
+
+func TestNewLinksBetweenLoadedHostsFetchNoRecords(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 40)
+	f.runGrants(500, 5*time.Second)
+	clear(f.counters)
+	connectedCount := 0
+	for _, current := range f.hosts {
+		current.Subscribe(messaging.Observer{Connected: func(messaging.Peer) { connectedCount++ }})
+		current.Send(f.findNonNeighbor(current).peer.Node, nonCausalKind, 0)
+	}
+	for _, current := range f.hosts[:10] {
+		for _, l := range filterLinks(current.links.gossip, func(l *link) bool { return l.isLazy }) {
+			current.links.cancelLink(l)
+		}
+	}
+	f.runGrants(500, 5*time.Second)
+	assert.Greater(t, connectedCount, 40)
+	assert.Zero(t, f.countPulls())
+}
+
+func TestStalledWavesStartNoPullsWhileTheRingChanges(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 30)
+	f.runGrants(100, 2*time.Second)
+	clear(f.counters)
+	f.findRoot().waves.pacer.nextAt = f.scheduler.Now() + 3*lazyPullDelay
+	f.findRoot().waves.task.Reschedule(3 * lazyPullDelay)
+	f.runGrants(100, 3*lazyPullDelay)
+	f.runUntil(settleTime, "convergence", f.isConverged)
+	assert.Zero(t, f.countPulls())
 }

@@ -12,19 +12,17 @@ import (
 )
 
 const (
-	// pullStallTimeout is how long an unanswered query delays the pulls on other links.
+	// pullStallTimeout is how long an unanswered query delays the pulls on other links for which a message waits.
+	// Any other pull waits for the answer or the end of that link, because it would fetch the same records again.
 	pullStallTimeout = 300 * time.Millisecond
-	// backgroundStallTimeout applies instead to a pull for which no message waits. On busy
-	// hosts a large answer outlasts pullStallTimeout, and each further pull would fetch it again.
-	backgroundStallTimeout = 2 * time.Second
 )
 
 // The tree is expected to deliver what a lazy summary describes, so its pull starts only after one of these delays.
 const (
 	// lazyFloodDelay applies if a flood waits for the pull, and has not arrived over another link.
 	lazyFloodDelay = 25 * time.Millisecond
-	// lazyPullDelay counts from the last wave, and from the first of a series of summaries that all had an unknown
-	// digest. It exceeds the time in which the links of a paused ancestor fail, so that such a pause causes no pulls.
+	// lazyPullDelay counts from the last wave, change of the ring, or summary on the link. Overloaded
+	// hosts are seconds apart, so only a difference between constant rings shows a loss.
 	lazyPullDelay = env.IdleTimeout + 3*time.Second
 )
 
@@ -50,8 +48,9 @@ type puller struct {
 	// latest is the link that carried the most recent query.
 	latest *link
 	task   *env.Task
-	// changedCount counts the records that have changed the ring.
+	// changedCount counts the records that have changed the ring, last at changedAt.
 	changedCount int
+	changedAt    time.Duration
 }
 
 // pull is a state of the peer's replica that the local replica has to include.
@@ -70,9 +69,9 @@ type pull struct {
 	// held are the causal messages that depend on this state.
 	held messageQueue
 
-	// isLazy means that only lazy summaries, from createdAt on, have asked for the pull.
-	isLazy    bool
-	createdAt time.Duration
+	// isLazy means that only lazy summaries, the last at describedAt, have asked for the pull.
+	isLazy      bool
+	describedAt time.Duration
 	// needsHashes means that the waves have not delivered the state, so that the pull trusts no checkpoint.
 	needsHashes bool
 	// heldAt is when the first of held arrived.
@@ -98,7 +97,7 @@ func (l *link) isPulling() bool {
 // requestPull returns the link's nextPull, which it creates if necessary.
 func (p *puller) requestPull(l *link) *pull {
 	if l.nextPull == nil {
-		l.nextPull = &pull{createdAt: p.environment.Now()}
+		l.nextPull = &pull{}
 	}
 	if !slices.Contains(p.waiting, l) {
 		p.waiting = append(p.waiting, l)
@@ -128,7 +127,10 @@ func (p *puller) holdMessage(l *link, m *message) bool {
 // computeLazyDeadline returns when the link's lazy nextPull starts.
 func (p *puller) computeLazyDeadline(l *link) time.Duration {
 	next := l.nextPull
-	deadline := max(next.createdAt, p.waves.headAt) + lazyPullDelay
+	deadline := max(next.describedAt, p.changedAt, p.waves.headAt) + lazyPullDelay
+	if !l.purpose.isGossip() {
+		deadline = env.DistantFuture
+	}
 	for _, held := range p.queues.takeMessages(&next.held) {
 		if !p.isDuplicate(held) {
 			p.queues.queueMessage(&next.held, held)
@@ -161,13 +163,14 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	l.hasPeerSummary, l.peerCluster = true, body.Cluster
 	// No later wave would bring these.
 	isBehind := body.Flags&^p.state.Flags() != 0 || (l == p.tree.parent && !p.state.History().Includes(body.Head))
-	isLazy := body.IsLazy && !isBehind && (l.nextPull == nil || l.nextPull.isLazy)
+	// Outside the gossip, only a causal message needs the peer's ring.
+	isLazy := (body.IsLazy || !l.purpose.isGossip()) && !isBehind && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
-	next.isLazy, next.head, next.peerEnd = isLazy, body.Head, body.End
+	next.isLazy, next.describedAt, next.head, next.peerEnd = isLazy, p.environment.Now(), body.Head, body.End
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
 	l.peerHead, l.heldWaves = body.Head, nil
 	var delay time.Duration
-	if isLazy && l != p.tree.parent {
+	if isLazy && body.IsLazy && l != p.tree.parent {
 		delay = p.fetcher.selectLazyDelay(body.Epochs)
 	}
 	p.waves.followParent(l)
@@ -202,6 +205,26 @@ func (p *puller) needsQuery(target *pull) bool {
 	}
 }
 
+// postponeFirstPull reports whether the first pull of a gossip link waits for the tree's decision on that link,
+// or has just become lazy. A confirmed host that follows the waves needs no ring from a peer of the same tree.
+func (p *puller) postponeFirstPull(l *link) bool {
+	next := l.nextPull
+	if l.hasReportedConnected || !l.purpose.isGossip() || len(next.held) > 0 || next.flags&^p.state.Flags() != 0 ||
+		!p.boot.IsConfirmed() || p.waves.head == 0 {
+		return false
+	}
+	if !l.isClassified {
+		return true
+	}
+	if !l.isLazy || l == p.tree.parent || l.peerNotice.IsChild {
+		return false
+	}
+	next.isLazy = true
+	p.task.ScheduleWithin(0)
+	p.observers.reportCompletedPull(l, next)
+	return true
+}
+
 // startPulls completes the waiting pulls that need no query, and starts the
 // oldest other one unless a pull is making progress. A pull follows its peer's epochs.
 func (p *puller) startPulls() {
@@ -217,20 +240,25 @@ func (p *puller) startPulls() {
 		if needsQuery && p.isDeferred && (p.defersHeldMessages || len(l.nextPull.held) == 0) {
 			continue
 		}
+		if needsQuery && p.postponeFirstPull(l) {
+			continue
+		}
 		if needsQuery && l.nextPull.isLazy {
-			if delay := p.computeLazyDeadline(l) - p.environment.Now(); delay > 0 {
-				p.task.ScheduleWithin(delay)
+			deadline := p.computeLazyDeadline(l)
+			if now := p.environment.Now(); now < deadline {
+				if deadline != env.DistantFuture {
+					p.task.ScheduleWithin(deadline - now)
+				}
 				continue
 			}
 			p.countEvent("overlay.lazy_pulls")
 			l.nextPull.isLazy, l.nextPull.needsHashes = false, len(l.nextPull.held) == 0
 		}
 		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
-			timeout := backgroundStallTimeout
-			if len(l.nextPull.held) > 0 {
-				timeout = pullStallTimeout
+			if len(l.nextPull.held) == 0 {
+				continue
 			}
-			if delay := latest.queriedAt + timeout - p.environment.Now(); delay > 0 {
+			if delay := latest.queriedAt + pullStallTimeout - p.environment.Now(); delay > 0 {
 				p.task.ScheduleWithin(delay)
 				continue
 			}

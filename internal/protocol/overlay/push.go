@@ -84,6 +84,10 @@ func (p *pusher) handleRoleChange(l *link) {
 		// A child needs only the head. The uncovered changes will reach it in a wave.
 		p.sendSummaryAs(l, l.isChild)
 	}
+	// The peer may have pushed on this link all along, and then sends no further summary.
+	if !l.isLazy && l.nextPull != nil && (l != p.tree.parent || !p.state.History().Includes(l.peerHead)) {
+		p.pulls.requestPull(l)
+	}
 }
 
 func (p *pusher) queueChange(change replica.Change) {

@@ -76,6 +76,8 @@ type treeState struct {
 	sentNotice, peerNotice treeNotice
 	// At most one of isLazy and isChild is true. With neither, the link leads to the parent or to another tree.
 	isLazy, isChild bool
+	// isClassified means that those two follow from a notice of the peer.
+	isClassified bool
 	// attachAt and graftAt, unless 0, are when a lazy link stops being lazy, as a link of the tree or to another tree.
 	attachAt, graftAt time.Duration
 }
@@ -126,6 +128,7 @@ func (t *pushTree) updateTree() {
 			l.sentNotice = notice
 			t.links.sendFrame(l, encodeFrame(frameTreeNotice, notice))
 		}
+		l.isClassified = l.peerNotice.Root != 0
 		isLazy := t.shouldBeLazy(l)
 		isChild := !isLazy && l.peerNotice.IsChild && l != t.parent
 		if isLazy != l.isLazy || isChild != l.isChild {

@@ -114,7 +114,8 @@ func (w *waveRelay) scheduleWave() {
 func (w *waveRelay) startWave() {
 	base, history := w.getHead(), w.state.History()
 	// A new root may be catching up with what the fleet has already.
-	if w.tree.parent != nil || (!w.isEstablishedRoot && slices.ContainsFunc(w.links.gossip, (*link).isPulling)) {
+	isAhead := func(l *link) bool { return l.isPulling() && !history.Includes(l.peerHead) }
+	if w.tree.parent != nil || (!w.isEstablishedRoot && slices.ContainsFunc(w.links.gossip, isAhead)) {
 		return
 	}
 	if base.ID == w.state.Ring().Digest() {
