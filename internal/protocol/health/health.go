@@ -37,7 +37,9 @@ type Monitor struct {
 	queries             *query.Client[livenessAnswer]
 	probes              map[uint64]*Probe
 	splits              map[hostid.Domain]*splitDetector
-	reports             reportBatcher
+	// linked holds the peers with a gossip link or a standing link.
+	linked  map[hostid.Node]bool
+	reports reportBatcher
 }
 
 // New returns a monitor that acts once host runs.
@@ -45,7 +47,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m := &Monitor{
 		environment: environment, network: network, replica: state, host: host,
 		queries: query.NewClient[livenessAnswer](environment, network, messaging.KindLivenessRequest),
-		probes:  map[uint64]*Probe{}, splits: map[hostid.Domain]*splitDetector{},
+		probes:  map[uint64]*Probe{}, splits: map[hostid.Domain]*splitDetector{}, linked: map[hostid.Node]bool{},
 	}
 	m.storage = storageWatch{Monitor: m, expiries: map[hostid.Node]time.Duration{}, unrelayed: map[hostid.Node]bool{}}
 	m.storage.announceTask = env.NewTask(environment, m.storage.announceFailure)
@@ -80,6 +82,11 @@ func (m *Monitor) HasMemberNeighbor(newest *epoch.Epoch) bool {
 }
 
 func (m *Monitor) handleReachabilityChange(node hostid.Node) {
+	if _, isLinked := m.network.FindLinkedPeer(node); isLinked {
+		m.linked[node] = true
+	} else {
+		delete(m.linked, node)
+	}
 	if m.IsSuspected(node) {
 		m.scheduleSplitPoll(node, false)
 	} else {

@@ -18,6 +18,8 @@ const (
 	QuorumTimeout = 2 * HostTimeout
 	// maxUnsyncedCount limits the connections that one attempt opens to declared hosts.
 	maxUnsyncedCount = 512
+	// sampleCount is the number of targets of each attempt of a sampled probe.
+	sampleCount = 2
 	// maxUnicastCount is the most targets that an automatic probe dials. It floods its own site for more.
 	maxUnicastCount = 4 * epoch.MaxVoterCount
 )
@@ -31,6 +33,9 @@ type Probe struct {
 	// IsCommand means that an operator waits for the probe. It is then flooded, which reaches
 	// its targets over any path, and each answer brings its sender's ring.
 	IsCommand bool
+	// IsSampled means that many hosts may probe at once, and that any answer suffices. Each attempt
+	// then goes only to the next few targets, and uses a relay only for those that it has failed to dial.
+	IsSampled bool
 	Timeout   time.Duration
 	// IsSufficient, if set, ends the probe before all targets have answered.
 	IsSufficient func(answered paxos.NodeSet) bool
@@ -92,7 +97,9 @@ func (m *Monitor) StartProbe(probe *Probe) {
 			probe.Done(result.Answered)
 		},
 	}
-	if !probe.IsCommand {
+	if probe.IsSampled {
+		question.Send = m.createSampledSender()
+	} else if !probe.IsCommand {
 		question.Send = m.sendAutomaticProbe
 	}
 	m.registerProbe(probe, m.queries.Start(question))
@@ -118,6 +125,17 @@ func (m *Monitor) sendAutomaticProbe(pending []hostid.Node, isRepeat bool, reque
 		m.network.Multicast(messaging.Site, pending, messaging.KindSplitPoll, request)
 	} else {
 		m.SendAttempt(pending, isRepeat, messaging.KindSplitPoll, request)
+	}
+}
+
+func (m *Monitor) createSampledSender() func(pending []hostid.Node, isRepeat bool, request any) {
+	next := m.environment.Random.IntN(epoch.MaxVoterCount)
+	return func(pending []hostid.Node, _ bool, request any) {
+		for range min(sampleCount, len(pending)) {
+			target := pending[next%len(pending)]
+			m.SendAttempt([]hostid.Node{target}, m.IsSuspected(target), messaging.KindSplitPoll, request)
+			next++
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	splitRetention    = 3 * splitPollInterval
 	// memberPollInterval is the least time from a report of silent members to the next poll without a voter.
 	memberPollInterval = 10 * time.Second
+	// minSuspectedVoterCount dials to voters must have failed before that poll.
+	minSuspectedVoterCount = 6
 	// silenceRetention exceeds the longest interval between two failed rounds.
 	silenceRetention = 40 * time.Second
 )
@@ -88,15 +90,24 @@ func (m *Monitor) endSplit(node hostid.Node) {
 func (s *splitDetector) pollVoters() {
 	polled := s.replica.Epoch(s.domain)
 	s.earliestPoll = s.environment.Now() + splitPollInterval
-	if s.HasMemberNeighbor(polled) {
+	if s.HasMemberNeighbor(polled) || s.hasLinkedMember(polled) {
 		s.publishSplit(false)
 		return
 	}
 	s.StartProbe(&Probe{
-		Targets: polled.Voters.ListNodes(), Timeout: QuorumTimeout,
+		Targets: polled.Voters.ListNodes(), Timeout: QuorumTimeout, IsSampled: true,
 		IsSufficient: func(paxos.NodeSet) bool { return true },
 		Done:         func(answered paxos.NodeSet) { s.publishSplit(len(answered) == 0) },
 	})
+}
+
+func (m *Monitor) hasLinkedMember(newest *epoch.Epoch) bool {
+	for node := range m.linked {
+		if len(newest.ListNodeMembers(node)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *splitDetector) publishSplit(isUnreachable bool) {
@@ -119,19 +130,23 @@ func (m *Monitor) PollMembersWithoutVoters(polled *epoch.Epoch) {
 	hasVoter := func(answered paxos.NodeSet) bool {
 		return slices.ContainsFunc(polled.Voters, func(voter hostid.ID) bool { return answered[voter.Node] })
 	}
-	askHosts := func(targets []hostid.Node, handleVoterSilence func(answered paxos.NodeSet)) {
+	askHosts := func(targets []hostid.Node, isSampled bool, handleVoterSilence func(answered paxos.NodeSet)) {
 		hasRecentReport := m.environment.Now() < s.failedPollExpiry-silenceRetention+memberPollInterval
 		if hasRecentReport || m.network.DrawFloodDelay() > 0 {
 			return
 		}
-		m.StartProbe(&Probe{Targets: targets, Timeout: QuorumTimeout, IsSufficient: hasVoter, Done: func(answered paxos.NodeSet) {
+		m.StartProbe(&Probe{Targets: targets, Timeout: QuorumTimeout, IsSampled: isSampled, IsSufficient: hasVoter, Done: func(answered paxos.NodeSet) {
 			if !hasVoter(answered) && m.host.IsRunning() && m.replica.Epoch(polled.Domain) == polled {
 				handleVoterSilence(answered)
 			}
 		}})
 	}
-	askHosts(polled.Voters.ListNodes(), func(paxos.NodeSet) {
-		askHosts(polled.ListActiveNodes(), func(answered paxos.NodeSet) { m.PublishSilentMembers(polled, answered) })
+	askHosts(polled.Voters.ListNodes(), true, func(paxos.NodeSet) {
+		// Slow voters are no reason to ask every member.
+		suspected := slices.DeleteFunc(polled.Voters.ListNodes(), func(node hostid.Node) bool { return !m.IsSuspected(node) })
+		if len(suspected) >= min(len(polled.Voters), minSuspectedVoterCount) {
+			askHosts(polled.ListActiveNodes(), false, func(answered paxos.NodeSet) { m.PublishSilentMembers(polled, answered) })
+		}
 	})
 }
 

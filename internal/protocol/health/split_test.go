@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -41,4 +43,20 @@ func TestReportsOfManyCutOffSitesShareTheirFloods(t *testing.T) {
 	cluster.Heal()
 	cluster.RunFor(20 * time.Second)
 	require.Empty(t, hub[0].Node.Reclaimer.ListMissingQuorums())
+}
+
+// Matchmakers keep links to other sites, so many hosts fail a dial there.
+func TestDeadHostsOfAConnectedSiteCauseFewProbes(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16"}, 60, 60)
+	cluster.RunFor(30 * time.Second)
+	probeCount := 0
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindSplitPoll {
+			probeCount++
+		}
+		message.Deliver()
+	}
+	simulator.DestroyHosts(sites[1][:20]...)
+	cluster.RunFor(30 * time.Second)
+	require.Less(t, probeCount, epoch.MaxVoterCount)
 }

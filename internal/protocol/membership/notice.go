@@ -48,8 +48,10 @@ type notifier struct {
 type reportState struct {
 	reportTask *env.Task
 	// requestCount polls and own requests for one have occurred under the newest epoch.
-	requestCount   int
-	earliestReport time.Duration
+	requestCount int
+	// unansweredCount own requests have been sent since the last poll.
+	unansweredCount int
+	earliestReport  time.Duration
 }
 
 func isUnfencedMember(newest *epoch.Epoch, id hostid.ID) bool {
@@ -119,13 +121,17 @@ func (n *notifier) notifyVoters(message notice, attemptIndex int) {
 	if message.NeedsRelay {
 		targets = []hostid.Node{n.selectVoter(newest, attemptIndex)}
 	}
-	n.health.SendAttempt(targets, attemptIndex > 0, messaging.KindNotice, message)
+	// Every member may request a round at once, so only a failed dial adds relays to a mere request.
+	usesRelays := attemptIndex > 0 && (len(message.Evidence) > 0 || n.health.IsSuspected(targets[0]))
+	n.health.SendAttempt(targets, usesRelays, messaging.KindNotice, message)
 }
 
 // requestRound asks the voters for a round, and postpones this host's next request.
 func (n *notifier) requestRound() {
-	n.notifyVoters(notice{NeedsRound: true}, n.requestCount)
+	attemptIndex := n.unansweredCount
+	n.notifyVoters(notice{NeedsRound: true}, attemptIndex)
 	n.recordRoundRequest()
+	n.unansweredCount = attemptIndex + 1
 }
 
 // relayNotice passes message on to the other voters. A mere request for a round goes only to the
@@ -175,7 +181,7 @@ func (n *notifier) reportUnreachable() {
 		if n.health.IsSuspected(node) && n.unreachable.shouldReport(n.getNewestEpoch(), node) {
 			n.countEvent("unreachable_reported")
 			n.requestRound()
-			if n.requestCount >= ignoredRequestCount && n.id == n.identity.ID.Domain && !n.isVoter() {
+			if n.unansweredCount >= ignoredRequestCount && n.id == n.identity.ID.Domain && !n.isVoter() {
 				n.health.PollMembersWithoutVoters(n.getNewestEpoch())
 			}
 			return
@@ -190,7 +196,7 @@ func (n *notifier) recordRoundRequest() {
 	reports.reportTask.Cancel()
 	reports.earliestReport = n.environment.Now() + backoff.Policy{Initial: domainReportDelay, Limit: maxDomainReportDelay}.ComputeDelay(reports.requestCount)
 	n.scheduleDescription(requestBackoff.ComputeDelay(reports.requestCount))
-	reports.requestCount++
+	reports.requestCount, reports.unansweredCount = reports.requestCount+1, 0
 	n.countRound.postponeRequest()
 }
 
