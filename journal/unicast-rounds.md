@@ -53,6 +53,7 @@ Hosts no longer see each other's reports, so more of them dial a voter. The othe
 - **One unsynced request was not enough.** A host with a failed disk could lose it with the link's hello, and was fenced on false evidence once the timing had changed. The round now repeats it, and the hello no longer waits for the log.
 - **The evidence against an abandoned identity waited 15 to 30 s**, to avoid floods, and once missed the limit of 30 s. It now waits 4 to 8 s.
 - **Split probes became the next storm.** Every host that failed to dial one remote member, such as a matchmaker, dialed all 21 voters of that site, three times and through relays. The flood that had announced each probe had also suppressed the others. 1,800 real daemons made 46,000 to 107,000 direct dials in `mass-failure`; counters by message kind in the simulator found the sender. A host now probes only if it has no link into that domain, asks two voters in each attempt, and uses a relay only after a failed dial. So does a mere request for a round. Simulated, `mass-failure` with 400 hosts at 0.8% of a core, one run: direct dials 18,351 → 2,252, messages through relays 22,312 → 306. At 2% of a core, dials went from 4,117 to 2,007.
+- **So did the poll of a site without voters.** Among 500 overloaded real daemons, every host whose voters were slow polled all members: 35 of 62 frames per host and second. That poll now needs four unanswered requests and a failed dial to every voter, and only about 16 members of a site try it. A split report that no flood confirms now goes to the next voter, instead of being flooded by its sender. The result was not measured on real daemons.
 
 ## Not done
 

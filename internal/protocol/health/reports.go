@@ -41,26 +41,27 @@ type reportBatcher struct {
 	earliestFlood time.Duration
 }
 
-// publishReport gives report to the first unsuspected voter of this host's site. The host floods it
-// itself if it concerns that site, or if no flood has followed its last report.
+// publishReport gives report to the first unsuspected voter of this host's site, or to the next one if no flood
+// has followed its last report. The host floods it itself if it concerns that site, or if there is no such voter.
 func (s *splitDetector) publishReport(report splitReport) {
 	if s.storage.hasFailed {
 		return
 	}
+	var collectors []hostid.ID
 	id, _ := s.host.GetLatestID()
 	own := s.replica.Epoch(id.Domain)
-	s.unconfirmedCount++
-	if own == nil || own.Site == s.replica.Epoch(s.domain).Site || s.unconfirmedCount > 1 {
-		s.reports.addReport(report)
-		return
+	if own != nil && own.Site != s.replica.Epoch(s.domain).Site && s.replica.Supports(replica.FeatureUnicastRounds) {
+		collectors = slices.DeleteFunc(slices.Clone(own.Voters), func(voter hostid.ID) bool {
+			return voter.Domain != own.Domain || s.IsSuspected(voter.Node)
+		})
 	}
-	index := slices.IndexFunc(own.Voters, func(voter hostid.ID) bool { return voter.Domain == own.Domain && !s.IsSuspected(voter.Node) })
-	if index < 0 || !s.replica.Supports(replica.FeatureUnicastRounds) {
+	if len(collectors) == 0 {
 		s.reports.addReport(report)
 		return
 	}
 	report.NeedsFlood = true
-	s.network.Send(own.Voters[index].Node, messaging.KindSplitReport, report)
+	s.network.Send(collectors[s.unconfirmedCount%len(collectors)].Node, messaging.KindSplitReport, report)
+	s.unconfirmedCount++
 }
 
 func (m *Monitor) handleSplitReport(_ hostid.Node, message *splitReport) error {

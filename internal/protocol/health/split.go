@@ -17,8 +17,8 @@ const (
 	splitRetention    = 3 * splitPollInterval
 	// memberPollInterval is the least time from a report of silent members to the next poll without a voter.
 	memberPollInterval = 10 * time.Second
-	// minSuspectedVoterCount dials to voters must have failed before that poll.
-	minSuspectedVoterCount = 6
+	// memberPollerCount members, on average, would start that poll if all had a reason to.
+	memberPollerCount = 16
 	// silenceRetention exceeds the longest interval between two failed rounds.
 	silenceRetention = 40 * time.Second
 )
@@ -124,28 +124,33 @@ func (m *Monitor) PublishSilentMembers(polled *epoch.Epoch, answered paxos.NodeS
 	m.getSplitDetector(polled.Domain).publishReport(report)
 }
 
-// PollMembersWithoutVoters publishes the silent members of polled if no voter answers, because no round can then do so.
+// PollMembersWithoutVoters publishes the silent members of polled if every dial to a voter fails, because no
+// round can then do so. In a large site most calls do nothing, so that the rate of these polls has a limit.
 func (m *Monitor) PollMembersWithoutVoters(polled *epoch.Epoch) {
-	s := m.getSplitDetector(polled.Domain)
-	hasVoter := func(answered paxos.NodeSet) bool {
-		return slices.ContainsFunc(polled.Voters, func(voter hostid.ID) bool { return answered[voter.Node] })
-	}
-	askHosts := func(targets []hostid.Node, isSampled bool, handleVoterSilence func(answered paxos.NodeSet)) {
+	s, voters := m.getSplitDetector(polled.Domain), polled.Voters.ListNodes()
+	isDue := func() bool {
 		hasRecentReport := m.environment.Now() < s.failedPollExpiry-silenceRetention+memberPollInterval
-		if hasRecentReport || m.network.DrawFloodDelay() > 0 {
-			return
-		}
-		m.StartProbe(&Probe{Targets: targets, Timeout: QuorumTimeout, IsSampled: isSampled, IsSufficient: hasVoter, Done: func(answered paxos.NodeSet) {
-			if !hasVoter(answered) && m.host.IsRunning() && m.replica.Epoch(polled.Domain) == polled {
+		return !hasRecentReport && m.host.IsRunning() && m.replica.Epoch(polled.Domain) == polled && m.network.DrawFloodDelay() == 0
+	}
+	if !isDue() || m.environment.Random.IntN(max(1, len(polled.Members))) >= memberPollerCount {
+		return
+	}
+	hasVoter := func(answered paxos.NodeSet) bool {
+		return slices.ContainsFunc(voters, func(node hostid.Node) bool { return answered[node] })
+	}
+	askHosts := func(targets []hostid.Node, handleVoterSilence func(answered paxos.NodeSet)) {
+		probe := &Probe{Targets: targets, Timeout: QuorumTimeout, IsSufficient: hasVoter}
+		probe.Done = func(answered paxos.NodeSet) {
+			if !hasVoter(answered) && isDue() {
 				handleVoterSilence(answered)
 			}
-		}})
+		}
+		m.StartProbe(probe)
 	}
-	askHosts(polled.Voters.ListNodes(), true, func(paxos.NodeSet) {
-		// Slow voters are no reason to ask every member.
-		suspected := slices.DeleteFunc(polled.Voters.ListNodes(), func(node hostid.Node) bool { return !m.IsSuspected(node) })
-		if len(suspected) >= min(len(polled.Voters), minSuspectedVoterCount) {
-			askHosts(polled.ListActiveNodes(), false, func(answered paxos.NodeSet) { m.PublishSilentMembers(polled, answered) })
+	askHosts(voters, func(paxos.NodeSet) {
+		// A voter that is only slow is no reason to ask every member.
+		if !slices.ContainsFunc(voters, func(node hostid.Node) bool { return !m.IsSuspected(node) }) {
+			askHosts(polled.ListActiveNodes(), func(answered paxos.NodeSet) { m.PublishSilentMembers(polled, answered) })
 		}
 	})
 }
