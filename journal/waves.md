@@ -69,6 +69,27 @@ So a pull no longer scans the ring, but it fetches more: the peer's uncovered re
 
 One more level would often forbid the only other parent, which is one level deeper.
 
+## Overload
+
+With 1,800 daemons on 32 cores, the first version (`82564739`) did not recover from `mass-failure` in two of three runs, and pulled six records for each new one. While waves are late, every host's uncovered records grow, and each pull fetches them all. Besides the changes of parents, four things started such pulls. `2d461c0e` removed them:
+
+- every new direct or standing link;
+- every new gossip link, although it then became lazy;
+- an answer that took over 2 s, after which the host asked another peer too;
+- 10 s without a wave, after which every lazy link compared hashes.
+
+Real daemons, `mass-failure` with 500 on six cores, one run per line. The machine's other cores had a varying load, which was highest in the second and third run.
+
+| `2d461c0e` | Fewer polls for splits | Records pulled per host and second | Frames | Needless refusals | Slowest refusal | Reclaim, median |
+|---|---|---|---|---|---|---|
+| No | No | 322 | 29 | 2,266 | 10.4 s | 33 s |
+| Yes | No | 291 | 62 | 6,032 | 9.6 s | 62 s |
+| Yes | No | 331 | 85 | 3,491 | 6.2 s | 80 s |
+| No | Yes | 179 | 22 | 105 | 2.7 s | 18 s |
+| Yes | Yes | 90 | 22 | 34 | 1.95 s | 19 s |
+
+So the change halves the pulls, but did not end the overload by itself. In both runs with it alone, over half of the frames were polls, answers and reports about splits, from hosts whose voters were slow. Whether it provoked those, or the machine's load did, is not known. The runs with fewer polls had a draft of `dfaae7b9`, and also about 1,000 refusals each without a proven donor. In the simulated overload of K28, the records pulled per new one fell from 5.2 to 2.5.
+
 ## Wrong guesses
 
 - **I expected the count to infinity to be harmless.** The tree of one site had a hold-down of 50 ms, which is enough on an idle network. Across sites and on busy processors it is not. With 400 real daemons, the first version changed each host's parent 33 times in `mass-failure`, and pulled ten records for each new one.
@@ -94,4 +115,4 @@ No host forwards for a takeover, so an epoch with takeovers ignores the token bu
 
 - **Floods on the tree only.** Refill and membership no longer flood after a timeout. The remaining floods were 0.4 of 33 frames per host and second in `mass-failure`, and most are sent once, so losing a paused host's subtree would cost more than the other links do. The budget and the filter stay for them.
 - A resumed host starts its pull after at most 2.5 s. Spreading those pulls further gained nothing measurable in the prototype.
-- A new link still pulls its peer's uncovered records, because observers wait for that pull. In a simulated mass failure those were a third of the pulled records.
+- A new parent and its child still pull each other's uncovered records, and so does the receiver of a causal message. A pull whose link fails starts again from its first page.
