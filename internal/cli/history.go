@@ -122,9 +122,11 @@ func printHistory(text *printer, request api.HistoryRequest, history api.History
 	})
 	switch {
 	case !history.RecordedSince.IsZero():
-		text.printLinef("\nThe history of this address begins at %s.", formatHistoryTime(history.RecordedSince))
+		text.printRow()
+		text.printLinef("The history of this address begins at %s.", formatHistoryTime(history.RecordedSince))
 	case request.Name != "":
-		text.printLinef("\nA search by name cannot detect lost or expired records; `ringlet history IP` can.")
+		text.printRow()
+		text.printLinef("A search by name cannot detect lost or expired records; `ringlet history IP` can.")
 	}
 }
 

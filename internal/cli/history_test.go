@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
 )
 
 func TestParseTimeReadsRFC3339AndLocalTimes(t *testing.T) {
@@ -20,6 +23,20 @@ func TestParseTimeReadsRFC3339AndLocalTimes(t *testing.T) {
 	for _, text := range []string{"", "2027-01-05", "09:14", "05/01/2027 09:14", "0001-01-01T00:00:00Z"} {
 		_, err := parseTime(text, location)
 		require.ErrorContains(t, err, "is not a time such as", text)
+	}
+}
+
+func TestPrintHistorySeparatesItsNoteWithABlankLine(t *testing.T) {
+	for expected, history := range map[string]api.History{
+		"A search by name":            {},
+		"The history of this address": {RecordedSince: time.Unix(1, 0)},
+	} {
+		var output strings.Builder
+		app := &application{output: &output}
+		require.NoError(t, app.printResult(history, func(text *printer) {
+			printHistory(text, api.HistoryRequest{Name: "web"}, history)
+		}))
+		require.Contains(t, output.String(), "No allocation is recorded.\n\n"+expected)
 	}
 }
 
