@@ -9,8 +9,8 @@ import (
 func TestBothFormsDoubleUpToTheLimit(t *testing.T) {
 	policy := Policy{Initial: 50 * time.Millisecond, Limit: time.Second}
 	var delay time.Duration
-	for doublingCount, milliseconds := range []time.Duration{50, 100, 200, 400, 800, 1000, 1000} {
-		expected := milliseconds * time.Millisecond
+	for doublingCount, milliseconds := range []int{50, 100, 200, 400, 800, 1000, 1000} {
+		expected := time.Duration(milliseconds) * time.Millisecond
 		delay = policy.ComputeNextDelay(delay)
 		if computed := policy.ComputeDelay(doublingCount); computed != expected || delay != expected {
 			t.Errorf("after %d doublings: ComputeDelay %s, ComputeNextDelay %s, expected %s",
