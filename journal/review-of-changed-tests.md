@@ -64,3 +64,46 @@ Another model, which wrote none of the changes either, checked the later ones.
 | `TestReportThatIsVoidMarksNoMachineIDAsShared` | Intended, and safe beside `4c224661`. By its source, that commit reads the hook record at every cluster version, and asks about no void member. Its old entries in `SharedMachineIDs` are still obeyed. No mixed fleet was run with a void report. |
 | `TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack` | Intended (N441). It keeps every later assertion, and adds a successful repetition after the heal. It asserts the message, but not the exit code. On three real daemons that was 2 during the split and 0 after it, also with two peers of `4c224661`. |
 | `smallsite_test.go`, the model `plan-site-loss`, `TestRefusalNamesTheContainerThatMayBeStarting` | New, and they pass. Without N441's condition, the test of the lost site fails, and the model reaches its violation. |
+
+## Third review, from commit `9bfa6016` to `d25c0967`
+
+Two reviewers who wrote none of the changes read the modified, renamed and deleted tests, the test infrastructure and the models. Both are models. The rows marked † are from the first one's partial review. The second ran no test, mutation or model, and restored nothing, so every "weakened" below is open. "By design" means that the test follows the slower waves.
+
+The simulator's checks of uniqueness and durability are unchanged, and so are the testbed checker's verdicts for a run without pools. The first four rows concern safety checks.
+
+| Test | Change | Verdict, and what would restore it |
+|---|---|---|
+| The simulator's `checkReplica` | It checked every vector against all written records. It now checks only the newest checkpoint, and passes if it has not seen that wave's ring, as for a partial wave. | **Weakened.** Record each wave's ring when the wave starts, check the older checkpoints, and fail on an unknown ID. |
+| The simulator's causal delivery | For ten kinds it requires only the epochs that the product's `SelectEpochs` returns, instead of all (`5baad71c`). An error in that function changes the check too, and no test or mutation names it. | **Weakened,** with a deliberate change of the protocol. Assert independently that the receiver has the epoch in the header, and add a mutation. |
+| `model/vector`, replaced by `model/waves` | Eight rules instead of six, but no crash and no restored disk. | **Weakened.** Add both transitions. The scenarios of a restore remain. |
+| `TestKindsAreDistinct` | Deleted. `SetHandler` still replaces a handler silently. The values in `kinds.go` are distinct today. | **Weakened.** Restore the test. |
+| The mutations of vectors and audits | Seven were deleted with their code, and two were ported. Six new ones remove rules of waves. All eight, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. No mutation shows that `checkReplica` detects anything; run `wave-without-its-base` against the campaign. |
+| The tests of audits and of reused sequences | Deleted with the mechanism. No test hides a record behind a wrong checkpoint, and recovery messages no longer force a comparison of hashes. | Equivalent only while checkpoints are right, which makes the first row matter. |
+| The other tests of vectors | A pending export, writes after a restore, dropped records, the last page, an answer without progress and a replaced member table each have a successor. | Equivalent. |
+| The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | New gap. Finish each change after the heal, then require every address. |
+| The campaign with depots † | It lifts the depots' restrictions when the hubs change. | **Weakened.** Keep them, and list the failure as a known issue. |
+| K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | **Weakened.** Keep the expected failure for retirement too. |
+| `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | **Weakened.** Test the original order too. |
+| `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | **Weakened.** Apply 1 minute to everything but the rewrites. |
+| `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Weakened.** Limit those separately. |
+| `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Weakened:** another fault. Run both. |
+| `TestIdleRingShrinksAndComesToRest` | Its 10 seeds each have the limit, but the search of 200 for K29 is gone, while the manual still lists K29. | Stricter on 10 seeds, **weakened** beyond. Assert 200, or restore the expected failure. |
+| `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Weakened.** Run both cases. |
+| `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Weakened,** slightly. Count only the claim's relays instead. |
+| `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Stricter in the steady state, **weakened** at the start. Keep 50 for those 2 s. |
+| `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | **Weakened,** slightly. Require that counter again. |
+| `TestLoadedFleetConvergesSoonAfterAnyHeal` † | 1 s became 3.5 s. | Weaker by design. Needs faster waves after a heal. |
+| `TestTwoHostsConvergeWithinOneWaveOfHealing` † | 1 s became 1.1 s. | Weaker by design, likewise. |
+| `TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail` † | 3 s became 9 s, and links may fail. | Weaker by design. Needs the parent's timeout. |
+| `TestPullFetchesLittleMoreThanWhatWasMissed` | The ratio for a paused tenth is 1.8 instead of 1.5. | Weaker by design. Needs pulls that omit known uncovered records. |
+| `TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight` | One pull became any number, with under 1,000 records and no hashes. | Weaker by design. Needs the replay on direct links. |
+| `TestTreeRepairsItselfAfterLosingRoots` | The tolerance of the copies is 0.02 instead of 0.01. | Weaker by design. Count the way to the root separately. |
+| `TestRestartedHostPullsLittleFromABusyRing` | 1 s became 2 s, and the ring first converges. | Weaker by design. Add a restart without that wait. |
+| `TestRestartedHostPullsOnlyWhatItMissed`, `TestReconnectCostFollowsDifference` | Longer waits before the fault. The former allows 10 repeated records instead of 138. | By design. |
+| `TestLateHostDropsOnlySearchesAndOnlyBriefly`, malformed offers | Deleted with their code (`2ea983ac`, `3533aab9`). | Equivalent. |
+| `30215391`, `5aa508e1`, `de43d111` † | A depot's simulated queue, a wait for the witnesses, a ported mutation. | Equivalent. |
+| Membership's tests, `model/protocol`, the compaction thresholds | They follow batched answers, moved packages, seals and random thresholds. | Equivalent. |
+| The simulated network, `AllowsLateReplies` | It repeats SYNs and skips abandoned handshakes, as the transport does. Only a new test and a measurement allow late replies. | Equivalent. |
+| `TestStartAmongBusyHostsThatAllOrderIsServed`, N381's test, `TestEachRecordReachesEachHostAboutOnce` | Two expected failures became assertions, and a tolerance fell from 0.1 to 0.03. | Stricter. |
+
+**Not read:** most new test files, and so most changes to a test that was added after `9bfa6016`; the body of `model/waves` and the other new models; the benchmarks of the overlay and of membership; `persistence_test.go` of `node`; the fixtures, `.ci/run` and most of the product code.
