@@ -77,7 +77,7 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | The simulator's causal delivery | For ten kinds it requires only the epochs that the product's `SelectEpochs` returns, instead of all (`5baad71c`). An error in that function changes the check too, and no test or mutation names it. | **Weakened,** with a deliberate change of the protocol. Assert independently that the receiver has the epoch in the header, and add a mutation. |
 | `model/vector`, replaced by `model/waves` | Eight rules instead of six, but no crash and no restored disk. | **Weakened.** Add both transitions. The scenarios of a restore remain. |
 | `TestKindsAreDistinct` | Deleted. `SetHandler` still replaces a handler silently. The values in `kinds.go` are distinct today. | **Weakened.** Restore the test. |
-| The mutations of vectors and audits | Seven were deleted with their code, and two were ported. Six new ones remove rules of waves. All eight, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. No mutation shows that `checkReplica` detects anything; run `wave-without-its-base` against the campaign. |
+| The mutations of vectors and audits | Five were deleted with their code, and three were ported. Six new ones remove rules of waves. All nine, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. No mutation shows that `checkReplica` detects anything; run `wave-without-its-base` against the campaign. |
 | The tests of audits and of reused sequences | Deleted with the mechanism. No test hides a record behind a wrong checkpoint, and recovery messages no longer force a comparison of hashes. | Equivalent only while checkpoints are right, which makes the first row matter. |
 | The other tests of vectors | A pending export, writes after a restore, dropped records, the last page, an answer without progress and a replaced member table each have a successor. | Equivalent. |
 | The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | New gap. Finish each change after the heal, then require every address. |
