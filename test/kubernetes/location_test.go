@@ -21,6 +21,8 @@ func (c *cluster) checkBootWithoutLinkedDisk() {
 		})
 	}
 	node.runCommand("mv", "/run/ringlet", "/run/previous-boot")
+	// The replacement pod may already have mounted the previous runtime directory, which no pod has after a boot.
+	c.runKubectl("--namespace", "kube-system", "delete", "pods", "--field-selector", "spec.nodeName=a-1", "--now")
 	waitForLog("The location record is /var/lib/ringlet-location/")
 	node.runCommand("test", "!", "-e", "/opt/disk/data/state.log")
 	node.runCommand("mount", "--bind", "/opt/unmounted", "/opt/disk")
