@@ -59,6 +59,7 @@ An upgrade of 40 daemons from commit 4c224661, through a burst and a split, star
 - **The flood that repairs a lost report** ran every 200 ms at version 4, because the translated probe looked like a subnet's. Three of the 256 seeds of K28 showed it.
 - **A silent source left the published sums after 12 ms,** and an order for a reserve was repeated after 100 ms. On slow hosts both fed the overload, and 2 of 400 seeds of K28's busy hosts refused a start. With a second for each, none of 800 does.
 - **A released pinned address caused no report,** because the allocator's watch did not count it. The flood that repairs lost reports hid that, until campaign seed 21660.
+- **That flood did not repair a lost report of another site's matchmaker.** The searching root already had that host as the source of a group, and ignored its answer. A matchmaker that answers now repeats its reports. The flood also waited up to 200 ms for the next round, past the 0.85 s of a host that is its own matchmaker; it now starts with the last resort. These caused 9 and 1 of the 11 refusals in 100,000 campaign seeds (for example 73020395, and 73049829), and the released pinned address probably the other.
 - **Depots of a fleet of up to nine sites** had no parents, and cannot link to each other. Only floods found another depot's space, too late for a burst on a thin link.
 - **A claim reached a new owner before its record,** once waves took seconds. It now carries that record.
 - **Results wait at every hop** for the sync of that matchmaker's log. With syncs of 350 ms, 2 of 400 seeds refused a start; the search had hidden that. A donor with a link to a waiting host now sends the grant directly too, and none does.

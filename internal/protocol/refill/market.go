@@ -136,6 +136,16 @@ func (m *market) restoreOffers() {
 	m.scheduleUpdate()
 }
 
+// repeatReports follows a matchmaker's answer to a flooded probe, which suggests a lost report. The searching
+// host ignores that answer if it has this host as the source of a group, so only a new sum can repair the loss.
+func (m *market) repeatReports() {
+	m.reporter.scheduleRepeat(0)
+	for _, sum := range []*publisher{m.exchange.parents.publisher, m.exchange.group, m.exchange.site} {
+		// The delay lets the sum include the host's own report.
+		sum.scheduleRepeat(recipientInterval)
+	}
+}
+
 // retryRequests follows an event that may have made space available.
 func (m *market) retryRequests() {
 	m.requester.resumeOrders()

@@ -176,7 +176,12 @@ func (m *market) handleOrder(received order, reply func(result)) error {
 	switch {
 	case received.Scope == scopeHost && received.Count == 0:
 		m.matchmaker.search.recordProbe(received)
-		m.donor.answerProbe(received, reply)
+		m.donor.answerProbe(received, func(answer result) {
+			reply(answer)
+			if received.SamplingPeriod > 0 && len(received.Spans) == 0 && m.topology.role != roleNone {
+				m.repeatReports()
+			}
+		})
 	case received.Scope == scopeHost:
 		m.serveWaiters()
 		m.donor.handleOrder(received, m.reporter, reply)

@@ -93,6 +93,12 @@ func (p *publisher) publishInventories() {
 	p.allowedAt = now + max(p.timing.interval, time.Duration(p.send(current))*recipientInterval)
 }
 
+// scheduleRepeat sends the inventories again after delay, even if they have not changed.
+func (p *publisher) scheduleRepeat(delay time.Duration) {
+	p.isOutdated = true
+	p.task.ScheduleWithin(delay)
+}
+
 // buildForOne returns the current inventories, for a message to a single recipient.
 func (p *publisher) buildForOne() []inventory {
 	current := p.buildInventories()

@@ -66,7 +66,10 @@ func (s *search) continueSearch() {
 // runRound follows an order without a source, and is repeated while one is queued.
 func (s *search) runRound(unfilled order) {
 	now := s.host.Now()
-	if s.task.IsScheduled() || unfilled.IsLocal {
+	// A host that hears from no peer refuses 250 ms after its last resort begins, so that flood cannot await a round.
+	needsAudit := unfilled.IsLastResort && now-s.observedAt >= auditInterval
+	isAuditDue := needsAudit && now-s.requestedAt >= auditInterval && s.topology.role == roleRoot
+	if (s.task.IsScheduled() && !isAuditDue) || unfilled.IsLocal {
 		return
 	}
 	if now-s.roundAt > passInterval {
@@ -82,7 +85,7 @@ func (s *search) runRound(unfilled order) {
 			delay = roundInterval
 		}
 	}
-	needsFlood := !isComplete || (unfilled.IsLastResort && now-s.observedAt >= auditInterval)
+	needsFlood := !isComplete || needsAudit
 	isDue := now-s.startedAt >= floodDelay && now-s.requestedAt >= floodDelay
 	if unfilled.HasWaiters && needsFlood && isDue && s.mayFlood(probe) {
 		s.requestedAt = now
