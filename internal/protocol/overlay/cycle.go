@@ -65,7 +65,8 @@ func computePosition(node hostid.Node, cycleIndex int) uint64 {
 }
 
 // ListAdjacentNodes returns the active members that follow and precede this host on each cycle of its site.
-// Each has a link to the host whenever both run and reach each other.
+// Each has a link to the host whenever both run and reach each other. The only active member of a site is
+// its gateway, so its successors are the members of other sites that it dials.
 func (o *Overlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
 	for cycleIndex := range cycleCount {
 		key := walkKey{site: o.self.Site, cycleIndex: cycleIndex, start: computePosition(o.self.Node, cycleIndex)}
@@ -73,7 +74,27 @@ func (o *Overlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
 		key.order = backward
 		predecessors = o.appendFirstActiveNode(predecessors, key)
 	}
+	if len(successors) == 0 {
+		successors = o.listGatewayPeers()
+	}
 	return successors, predecessors
+}
+
+// listGatewayPeers returns the first active member of each walk that a gateway of this site follows first.
+func (h *localHost) listGatewayPeers() (nodes []hostid.Node) {
+	walks := h.buildPlan(nil)
+	for _, path := range slices.Concat(walks.gateways, walks.downlinks) {
+		nodes = h.appendFirstActiveNode(nodes, path.walkKey)
+	}
+	for _, candidates := range walks.uplinks {
+		for _, path := range candidates {
+			if first := h.appendFirstActiveNode(nil, path.walkKey); len(first) > 0 {
+				nodes = append(nodes, first...)
+				break
+			}
+		}
+	}
+	return nodes
 }
 
 func (h *localHost) appendFirstActiveNode(nodes []hostid.Node, key walkKey) []hostid.Node {

@@ -147,6 +147,26 @@ func TestImageWithoutAQuorumWaitsForASlowKeeper(t *testing.T) {
 	}
 }
 
+// The only host of a site has its keepers in other sites. It dials other hosts while a keeper is slow.
+func TestImageOfASingleHostSiteWaitsForASlowKeeper(t *testing.T) {
+	t.Parallel()
+	for _, siteSizes := range [][]int{{6, 1}, {6, 1, 1}, {6, 6, 1}} {
+		for seed := range uint64(8) {
+			cluster, _ := startSpaciousCluster(t, seed, siteSizes...)
+			cluster.Options.HasFastBoot = seed%2 == 0
+			restored := cluster.Hosts[len(cluster.Hosts)-1]
+			image := copyBetweenRounds(t, cluster, restored)
+			holders := listCountHolders(cluster, restored)()
+			for _, holder := range holders {
+				holder.Pause()
+				cluster.AfterFunc(verification.WitnessTimeout*7/10, holder.Resume)
+			}
+			restored.RestoreDisk(image)
+			requireStaleBeforeServing(t, cluster, restored)
+		}
+	}
+}
+
 func TestNewKeepersGetTheCountOfAnIdleHost(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
