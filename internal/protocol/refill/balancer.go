@@ -15,6 +15,9 @@ const (
 	rebalanceInterval   = 250 * time.Millisecond
 	// A matchmaker orders its share of the deficit once that is half of minRebalanceCount.
 	minRebalanceCount = 8
+	// maxEmptyOrderCount orders without a grant exclude a source until its next report. Its
+	// totals may be outdated, and each refusal schedules the next run.
+	maxEmptyOrderCount = 4
 )
 
 // balancer moves space to a site ahead of its demand. Each matchmaker fetches its
@@ -76,9 +79,9 @@ func (b *balancer) rebalanceSpace() {
 	}
 	// All roots of the site can order from a counterpart or a parent, but only linkCount from a spoke.
 	sources, sharerCount := b.matchmaker.sources, len(b.election.peers)
-	selected := cmp.Or(sources.sites.drawSource(nil, countSurplus), sources.parents.drawSource(nil, countSurplus))
+	selected := cmp.Or(drawSupplier(&sources.sites, countSurplus), drawSupplier(&sources.parents, countSurplus))
 	if selected == nil {
-		selected, sharerCount = sources.foreign.drawSource(nil, countSurplus), 1
+		selected, sharerCount = drawSupplier(&sources.foreign, countSurplus), 1
 	}
 	if selected == nil {
 		return
@@ -101,14 +104,29 @@ func (b *balancer) hasQuorumWithout(unreportedCount int) bool {
 	return newest != nil && 2*(len(newest.CollectActiveVoters(b.host.State.Epochs()))-unreportedCount) > len(newest.Voters)
 }
 
+// drawSupplier is drawSource without the sources that have reached maxEmptyOrderCount.
+func drawSupplier(table *sourceTable, computeWeight func(inventory) int) *source {
+	var excluded []*source
+	for _, known := range table.sources {
+		if known.emptyOrderCount >= maxEmptyOrderCount {
+			excluded = append(excluded, known)
+		}
+	}
+	return table.drawSource(excluded, computeWeight)
+}
+
 func (b *balancer) sendOrder(selected *source, count, minClass int) {
 	b.host.Counters.Increment("refill.rebalancing_orders_sent")
 	b.busyUntil = b.host.Now() + callLifetime/2
 	self, _ := b.host.Owner.DescribeSelf()
 	pendingCount := count
+	selected.emptyOrderCount++
 	b.matchmaker.forwardOrder(selected, order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count}, func(answer result) error {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
+		}
+		if !answer.Grant.IsEmpty() {
+			selected.emptyOrderCount = 0
 		}
 		return b.sender.AdoptGrant(answer.Grant)
 	})

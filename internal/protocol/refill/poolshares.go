@@ -111,7 +111,7 @@ func (b *balancer) rebalancePool() {
 	b.isActive = mayOrder && shares.countFree(own) < ratio*target
 	sources := b.matchmaker.sources
 	// The other sites see a spoke's surplus only once a hub has it.
-	if spoke := sources.foreign.drawSource(nil, shares.countSpokeSurplus); spoke != nil && mayOrder {
+	if spoke := drawSupplier(&sources.foreign, shares.countSpokeSurplus); spoke != nil && mayOrder {
 		b.sendOrder(spoke, (shares.countSpokeSurplus(spoke.inventory)+spokeCollectorCount-1)/spokeCollectorCount, 0)
 		return
 	}
@@ -123,10 +123,10 @@ func (b *balancer) rebalancePool() {
 	if !b.isActive || isUnreported {
 		return
 	}
-	selected, surplus := sources.sites.drawSource(nil, shares.countSurplus), 0
+	selected, surplus := drawSupplier(&sources.sites, shares.countSurplus), 0
 	if selected != nil {
 		surplus = shares.countSurplus(selected.inventory)
-	} else if selected = sources.parents.drawSource(nil, func(inventory) int { return 1 }); selected != nil {
+	} else if selected = drawSupplier(&sources.parents, func(inventory) int { return 1 }); selected != nil {
 		// A parent stands for all hubs. Their totals lack recent small changes, so a spoke may take them a little
 		// below their targets. That does not make them order.
 		for _, hub := range sites {

@@ -23,6 +23,8 @@ type source struct {
 	expiresAt time.Duration
 	// orderedAt is the time of the oldest order that no message has followed, or env.DistantFuture.
 	orderedAt time.Duration
+	// emptyOrderCount counts the balancer's orders since the source's last report or grant.
+	emptyOrderCount int
 }
 
 // sourceTable holds the sources of one kind.
@@ -48,7 +50,7 @@ func (t *sourceTable) storeInventory(node hostid.Node, current inventory) *sourc
 		known = &source{}
 		t.sources = append(t.sources, known)
 	}
-	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture}
+	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture, 0}
 	return known
 }
 
