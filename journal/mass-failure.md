@@ -73,3 +73,27 @@ The largest heap profiles in the trial were on daemons with hundreds of queued c
 | CPU per daemon, % of a core | 1.8 | 1.8 |
 
 Steal time fell from run to run, and 4c224661 ran first in each pair, so this shows no gain. `daemon_health` failed in two runs of 8f1e3de9 (N443), and `space_return` in the first run of 4c224661.
+
+## After the redesign
+
+`mass-failure --seed 9201` with 1,800 daemons on 32 cores, data in memory. Each candidate alternated with three runs of 4c224661; that column shows the runs beside d25c0967.
+
+| | 4c224661 | 82564739 | b346c10f | d25c0967 |
+|---|---|---|---|---|
+| Adds | | New refill, unicast rounds, waves | The repair of the tree, and tuning | No pull after a timeout; fewer probes and polls |
+| Needless refusals | 18,114; 21,835; 22,180 | 676; 914; no result in 600 s | 647; 0; 0 | 0; 0; 0 |
+| Slowest refusal, s | 7.5; 7.9; 5.5 | 3.1; 4.1 | 4.6; none; 1.6 | No refusal |
+| Agreement after the heal, s | 22.9; 22.9; 21.0 | 21.6; never | Never; 9.3; 13.3 | 15.6; 14.6; 7.4 |
+| Starved, % | 24.9; 27.0; 31.3 | 6.8; 8.3 | 6.3; 5.2; 5.8 | 5.1; 5.3; 5.6 |
+| The same, on hosts without a fault | 26.7; 28.9; 29.9 | 1.3; 3.1 | 1.2; 0.1; 0.8 | 0.01; 0.13; 0.37 |
+| Frames per host and second | Not counted | 59; 149 | 128; 20; 22 | 18.1; 18.6; 18.3 |
+| Sent per host, kB/s | 43; 41; 47 | 106; 608 | 433; 9; 14 | 9.0; 9.2; 9.5 |
+| CPU per daemon, % of a core | 1.8 | 1.5; 1.7 | 1.7; 0.8; 1.0 | 0.73; 0.71; 0.76 |
+| Slowest reboot to serving, s | 44; 49; 41 | 58; 94 | 131; 11; 14 | 11; 11; 11 |
+| Slowest reclaim, s | 77; 80; 68 | 75; 418 | 278; 27; 32 | 27; 25; 24 |
+
+No run that reported had a duplicate or a loss.
+
+**The first two versions could collapse for minutes,** which 4c224661 never did. Each removed flood had left a unicast that still grew with timeouts: probes of all voters of another site, and pulls that were cancelled and started again. Runs with 400 daemons had shown none of that before the first benchmark. Three runs without a collapse do not prove that the loop is gone.
+
+**Open: the verdict `convergence` failed in the third run of b346c10f and of d25c0967.** Both had agreed after the heal, but no poll in the 30 s after the load ended found one digest on all hosts. The guess is that rewrites and returns keep a record in a slow wave at every poll, as in the first prototype. That was not traced, and it has no test yet.
