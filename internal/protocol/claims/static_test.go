@@ -133,6 +133,8 @@ func delayClaims(cluster *simulator.Cluster, owner *simulator.Host) (deliverClai
 func TestStaticClaimReachesNoOwnerBeforeItIsDurable(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
 	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	// This allocation syncs the log, because an earlier entry that is not durable would hold the claim too.
+	require.NoError(t, host.AllocateNext().Wait().Err)
 	offset := refilltest.FindLowestFree(owner) + 9
 	host.Disk.SetHung(true)
 	host.Claim(offset)

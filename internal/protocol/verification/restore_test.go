@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
@@ -193,7 +194,9 @@ func TestImageThatLacksAnExportThatOnlyOneVoterHoldsIsStale(t *testing.T) {
 		image := donor.Disk.CopyImage()
 		hosts[2].CutPower()
 		cluster.InterceptMessage = func(message *simulator.Message) {
-			if message.Type != "writeAcknowledgement" {
+			// Only the stored export may reveal the donor's count.
+			isDonorCount := message.From == donor && message.Kind == messaging.KindChangeCounts
+			if message.Type != "writeAcknowledgement" && !isDonorCount {
 				message.Deliver()
 			}
 		}
