@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"iter"
+
 	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
@@ -17,7 +19,7 @@ func (d *Daemon) newLocalServer() *server.Server {
 	for path, handler := range map[string]server.Handler{
 		api.StatusPath:        newQueryHandler(d, (*instance).buildStatus),
 		api.OverviewPath:      newQueryHandler(d, (*instance).buildOverview),
-		api.MembersPath:       newQueryHandler(d, func(i *instance) api.MemberList { return view.ListMembers(i.node) }),
+		api.MembersPath:       d.serveMembers,
 		api.CheckProgressPath: newQueryHandler(d, func(i *instance) api.CheckProgress { return i.commands.Auditor.GetProgress() }),
 		api.PlanPath:          newQueryHandler(d, func(i *instance) api.Plan { return view.DescribePlan(i.node.Replica) }),
 		api.RingPath:          d.serveRing,
@@ -82,6 +84,15 @@ func newOperationHandler[Body, Reply any](d *Daemon, operation func(*instance, B
 		}
 		return server.WriteJSON(request, reply)
 	}
+}
+
+func (d *Daemon) serveMembers(request *fasthttp.RequestCtx) error {
+	i := d.current.Load()
+	members, err := queryLoop(i, func() iter.Seq[api.Member] { return view.CaptureMembers(i.node) })
+	if err == nil {
+		server.StreamJSONList(request, "members", members)
+	}
+	return err
 }
 
 func (d *Daemon) serveRing(request *fasthttp.RequestCtx) error {

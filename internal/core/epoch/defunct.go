@@ -11,10 +11,10 @@ import (
 // IsKnownInactive reports whether epochs show id as suspended, fenced or retired,
 // and no other identity of its node as active.
 func IsKnownInactive(epochs []*Epoch, id hostid.ID) bool {
-	return !hasNodeRow(epochs, id.Node, func(member *Member) bool { return member.State == Active }) &&
-		slices.ContainsFunc(epochs, func(newest *Epoch) bool {
-			return newest.Domain == id.Domain && (newest.FindMember(id) != nil || newest.IsRetired(id))
-		})
+	isInactiveInOwnDomain := slices.ContainsFunc(epochs, func(newest *Epoch) bool {
+		return newest.Domain == id.Domain && !newest.HasState(id, Active) && (newest.FindMember(id) != nil || newest.IsRetired(id))
+	})
+	return isInactiveInOwnDomain && !hasNodeRow(epochs, id.Node, func(member *Member) bool { return member.State == Active })
 }
 
 // CollectActiveVoters returns the recent voters of e that epochs do not show as inactive.
@@ -39,7 +39,7 @@ func (e *Epoch) IsDefunct(epochs []*Epoch) bool {
 // no address of state, and its site has a domain that is not defunct.
 func (e *Epoch) IsSuperseded(epochs []*Epoch, state *ring.Ring) bool {
 	return e.IsDefunct(epochs) &&
-		!slices.ContainsFunc(state.ListOwners(), func(owner hostid.ID) bool { return owner.Domain == e.Domain }) &&
+		!state.HasOwner(func(owner hostid.ID) bool { return owner.Domain == e.Domain }) &&
 		slices.ContainsFunc(epochs, func(other *Epoch) bool { return other.Site == e.Site && !other.IsDefunct(epochs) })
 }
 

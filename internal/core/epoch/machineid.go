@@ -6,25 +6,34 @@ import "slices"
 // had, and those that an epoch has recorded as shared. An inventory's answer about
 // such an ID is no evidence: it may mean the other host.
 func FindSharedMachineIDs(epochs []*Epoch) map[string]bool {
-	isShared, holders := make(map[string]bool), make(map[formerMachine][]*Member)
+	isShared := make(map[string]bool)
 	var machines []formerMachine
 	for _, newest := range epochs {
 		for _, machineID := range newest.SharedMachineIDs {
 			isShared[machineID] = true
 		}
-		machines = append(machines, machineHistory.listEntries(newest)...)
+		machines = append(slices.Grow(machines, len(newest.Members)), machineHistory.listEntries(newest)...)
 		for _, member := range newest.Members {
-			if machine := hashMachine(member); member.MachineID != "" {
-				machines, holders[machine>>formerNodeBits] = append(machines, machine), append(holders[machine>>formerNodeBits], member)
+			if member.MachineID != "" {
+				machines = append(machines, hashMachine(member))
 			}
 		}
 	}
-	for _, machine := range machines {
-		if members := holders[machine>>formerNodeBits]; len(members) > 0 && hashMachine(members[0]) != machine {
-			for _, member := range members {
+	slices.Sort(machines)
+	hasSeveralNodes := make(map[formerMachine]bool)
+	for index := 1; index < len(machines); index++ {
+		if previous, machine := machines[index-1], machines[index]; previous != machine && (previous^machine)>>formerNodeBits == 0 {
+			hasSeveralNodes[machine>>formerNodeBits] = true
+		}
+	}
+	if len(hasSeveralNodes) == 0 {
+		return isShared
+	}
+	for _, newest := range epochs {
+		for _, member := range newest.Members {
+			if member.MachineID != "" && hasSeveralNodes[hashMachine(member)>>formerNodeBits] {
 				isShared[member.MachineID] = true
 			}
-			delete(holders, machine>>formerNodeBits)
 		}
 	}
 	return isShared

@@ -92,17 +92,23 @@ func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compaction
 func (r *Ring) compactHosts() {
 	previous := r.hosts
 	r.hosts = newHostTable()
+	// newIndexes is 0 for a slot that no entry so far refers to.
+	newIndexes := make([]uint32, len(previous.slots))
+	translateIndex := func(index uint32) uint32 {
+		if index != 0 && newIndexes[index] == 0 {
+			newIndexes[index] = r.hosts.internWriter(previous.slots[index].getWriter())
+			r.hosts.slots[newIndexes[index]].ownedCount = previous.slots[index].ownedCount
+		}
+		return newIndexes[index]
+	}
+	r.hosts.slots[0].ownedCount = previous.slots[0].ownedCount
 	for bucketIndex := range r.buckets {
 		current := &r.buckets[bucketIndex]
 		current.prepareWrite(len(current.entries))
 		for index := range current.entries {
 			packed := &current.entries[index].packedRegister
-			*packed = r.hosts.packRegister(previous.unpackRegister(*packed))
+			packed.owner, packed.author = translateIndex(packed.owner), translateIndex(packed.author)
 		}
-	}
-	for index := range r.hosts.slots {
-		slot := &r.hosts.slots[index]
-		slot.ownedCount = previous.slots[previous.findWriter(slot.getWriter())].ownedCount
 	}
 	r.hosts.compactionSize = max(minCompactionSize, 2*len(r.hosts.slots))
 }

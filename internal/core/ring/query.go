@@ -33,11 +33,20 @@ func (r *Ring) Ranges(span block.Span) iter.Seq[Record] {
 // ListOwnedRanges returns the maximal ranges that owner owns, in ascending order.
 // It scans the whole ring.
 func (r *Ring) ListOwnedRanges(owner hostid.ID) Records {
-	if r.CountOwned(owner) == 0 {
-		return nil
+	return slices.Collect(r.IterateOwnedRanges(owner))
+}
+
+// IterateOwnedRanges yields the maximal ranges that any of owners owns, in ascending order.
+// It scans the whole ring once, unless they own nothing.
+func (r *Ring) IterateOwnedRanges(owners ...hostid.ID) iter.Seq[Record] {
+	var span block.Span
+	isSelected := make([]bool, len(r.hosts.slots))
+	for _, owner := range owners {
+		if r.CountOwned(owner) > 0 {
+			span, isSelected[r.hosts.indexes[owner]] = r.Span(), true
+		}
 	}
-	ownerIndex := r.hosts.indexes[owner]
-	return slices.Collect(r.filterRanges(r.Span(), func(packed *packedRegister) bool { return packed.owner == ownerIndex }))
+	return r.filterRanges(span, func(packed *packedRegister) bool { return isSelected[packed.owner] })
 }
 
 // ListNodeRanges returns the maximal ranges whose owner or author is an identity of
@@ -106,13 +115,32 @@ func (r *Ring) CountOwned(owner hostid.ID) int {
 	return int(r.hosts.slots[index].ownedCount)
 }
 
-// ListOwners returns, sorted, the identities that own at least one address.
-func (r *Ring) ListOwners() []hostid.ID {
-	var owners []hostid.ID
-	for _, slot := range r.hosts.slots[1:] {
-		if slot.ownedCount > 0 {
-			owners = append(owners, slot.id)
+// IterateOwners yields each identity that owns at least one address, with the number of those addresses.
+// The order depends on the history of this replica.
+func (r *Ring) IterateOwners() iter.Seq2[hostid.ID, int] {
+	return func(yield func(hostid.ID, int) bool) {
+		for _, slot := range r.hosts.slots[1:] {
+			if slot.ownedCount > 0 && !yield(slot.id, int(slot.ownedCount)) {
+				return
+			}
 		}
+	}
+}
+
+// HasOwner reports whether an identity that matches owns an address.
+func (r *Ring) HasOwner(matches func(hostid.ID) bool) bool {
+	for owner := range r.IterateOwners() {
+		if matches(owner) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListOwners returns, sorted, the identities that own at least one address.
+func (r *Ring) ListOwners() (owners []hostid.ID) {
+	for owner := range r.IterateOwners() {
+		owners = append(owners, owner)
 	}
 	slices.SortFunc(owners, hostid.ID.Compare)
 	return owners

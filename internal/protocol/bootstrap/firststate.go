@@ -19,9 +19,11 @@ import (
 const (
 	// maxFirstStateBytes keeps the first state within one message. Waiting hosts
 	// that do not fit join by admission.
-	maxFirstStateBytes = messaging.MaxPayloadBytes * 2 / 3
+	maxFirstStateBytes = messaging.MaxPayloadBytes * 7 / 8
 	// founderFixedBytes bounds the encoding of a founder's row and range, without its text fields.
-	founderFixedBytes = 80
+	founderFixedBytes = 60
+	// siteFixedBytes bounds the encoding of a first epoch, without its site's name, its rows and its ranges.
+	siteFixedBytes = 256
 )
 
 // firstState is the value that init decides.
@@ -39,7 +41,10 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 	var ids []hostid.ID
 	byteCount := 0
 	for _, peer := range peers {
-		byteCount += founderFixedBytes + len(peer.Name) + len(peer.Endpoint) + len(peer.MachineID) + len(peer.Site)
+		byteCount += founderFixedBytes + len(peer.Name) + len(peer.Endpoint) + len(peer.MachineID)
+		if domains[peer.Site] == 0 {
+			byteCount += siteFixedBytes + len(peer.Site)
+		}
 		exceedsDomainLimit := domains[peer.Site] == 0 && len(domains) == replica.MaxDomainCount
 		if byteCount > maxFirstStateBytes || exceedsDomainLimit {
 			break

@@ -109,6 +109,10 @@ func (f *epochFetcher) fetchEpochs() {
 	for _, l := range f.waiting {
 		dueAt := l.epochsDueAt
 		if latest := f.latest; latest != nil && latest.hasEpochQuery {
+			if f.state.Genesis() == nil {
+				// The answer has all member tables, so a second query would add to the load that delays the first.
+				return
+			}
 			dueAt = max(dueAt, latest.epochsQueriedAt+pullStallTimeout)
 		}
 		switch {

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// maxDeltaHistoryBytes limits the recent deltas that are kept for peers that
-	// are a few epochs behind. Other peers receive whole epochs.
-	maxDeltaHistoryBytes = 64 << 10
+	// The recent deltas are kept for peers that are a few epochs behind. Other peers receive whole epochs, at about
+	// 100 bytes a member. So the limit is deltaHistoryBytesPerMember for each member, and at least minDeltaHistoryBytes.
+	minDeltaHistoryBytes       = 64 << 10
+	deltaHistoryBytesPerMember = 48
 	// maxAnswerEpochBytes limits the epochs in one answer, unless one is larger by itself.
 	maxAnswerEpochBytes   = 3 << 20
 	maxReplacedEpochCount = 32
@@ -51,7 +52,8 @@ func (e *epochExchange) recordChange(change replica.Change) *epochUpdate {
 	}
 	update := epochUpdate{Domain: delta.Domain, Number: delta.Number, IsDelta: true, Body: codec.Encode(delta)}
 	e.updates = append(e.updates, update)
-	for excess := countUpdateBytes(e.updates) - maxDeltaHistoryBytes; excess > 0; {
+	maxBytes := max(minDeltaHistoryBytes, deltaHistoryBytesPerMember*e.state.CountMembers())
+	for excess := countUpdateBytes(e.updates) - maxBytes; excess > 0; {
 		excess -= len(e.updates[0].Body)
 		e.updates = slices.Delete(e.updates, 0, 1)
 	}

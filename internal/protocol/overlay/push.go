@@ -7,7 +7,6 @@ import (
 
 	"ringlet/internal/core/compact"
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
@@ -51,7 +50,7 @@ type pusher struct {
 // pushState is what one link has been told about the local replica.
 type pushState struct {
 	announcedCluster replica.ClusterID
-	announcedEpochs  []*epoch.Epoch
+	announcedEpochs  epochNumbers
 	// hasSummary is false if the link's next description must be a summary.
 	hasSummary bool
 	// describedCount is the pusher.changeCount, and describedEnd the index of the History, that the frames so far describe.
@@ -196,18 +195,16 @@ func (p *pusher) sendSummaryAs(l *link, isLazy bool) {
 	p.sendDeltas(l)
 	l.hasSummary, l.describedCount, l.describedEnd = true, p.changeCount, p.state.History().End()
 	l.announcedCluster, l.sentHead = p.getCluster(), p.waves.getHead().ID
-	// The peer remembers the epochs of earlier summaries. Both slices are sorted by domain, and no domain is ever removed.
-	numbers, announced := make(epochNumbers), l.announcedEpochs
+	// The peer remembers the epochs of earlier summaries.
+	if l.announcedEpochs == nil {
+		l.announcedEpochs = make(epochNumbers)
+	}
+	numbers := make(epochNumbers)
 	for _, newest := range p.state.AllEpochs() {
-		isAnnounced := len(announced) > 0 && announced[0] == newest
-		if len(announced) > 0 && announced[0].Domain == newest.Domain {
-			announced = announced[1:]
-		}
-		if !isAnnounced {
-			numbers[newest.Domain] = newest.Number
+		if l.announcedEpochs[newest.Domain] != newest.Number {
+			numbers[newest.Domain], l.announcedEpochs[newest.Domain] = newest.Number, newest.Number
 		}
 	}
-	l.announcedEpochs = p.state.AllEpochs()
 	p.links.sendFrame(l, encodeFrame(frameSummary, summary{
 		Cluster: l.announcedCluster, Flags: p.state.Flags(), Epochs: numbers, Digest: p.state.Ring().Digest(), IsLazy: isLazy,
 		Head: l.sentHead, End: l.describedEnd,

@@ -203,10 +203,10 @@ func (r *Reclaimer) explainGap(newest *epoch.Epoch) string {
 
 // explainShared describes the machine IDs that several members have now.
 func (r *Reclaimer) explainShared() []string {
-	holders := make(map[string][]*epoch.Member)
+	holders, isShared := make(map[string][]*epoch.Member), r.member.GetSharedMachineIDs()
 	for _, newest := range r.replica.Epochs() {
 		for _, member := range newest.Members {
-			if r.member.GetSharedMachineIDs()[member.MachineID] {
+			if isShared[member.MachineID] {
 				holders[member.MachineID] = append(holders[member.MachineID], member)
 			}
 		}

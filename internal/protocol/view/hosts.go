@@ -4,9 +4,11 @@ package view
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/node"
@@ -20,33 +22,57 @@ func DescribeHost(state *replica.Replica, id hostid.ID) api.Host {
 
 // describeMember also describes identities that no member table lists.
 func describeMember(state *replica.Replica, id hostid.ID) api.Member {
-	result := api.Member{Host: api.Host{ID: id.String()}, OwnedCount: state.Ring().CountOwned(id)}
+	result := api.Member{Host: api.Host{ID: id.String()}}
 	if newest := state.Epoch(id.Domain); newest != nil {
-		result.Site, result.IsVoter = newest.Site, newest.Voters.Contains(id.Node)
+		result.Site = newest.Site
 		if member := newest.FindMember(id); member != nil {
-			result.Name, result.Endpoint, result.State = member.Name, member.Endpoint, member.State.String()
-			result.MachineID, result.FenceHook = member.MachineID, newest.DecodeHookRecord().GetStatus(id).String()
+			result.Name, result.Endpoint = member.Name, member.Endpoint
 		}
 	}
 	return result
 }
 
-// ListMembers returns the members of all domains.
-func ListMembers(host *node.Node) api.MemberList {
+// listedMember holds what the description of a member needs from the event loop.
+type listedMember struct {
+	*epoch.Member
+	table      *epoch.Epoch
+	ownedCount int
+}
+
+// CaptureMembers returns the members of all domains, in the order of CompareHosts. Its result sorts and
+// describes them, and may run on any goroutine.
+func CaptureMembers(host *node.Node) iter.Seq[api.Member] {
 	state, isUnreachable := host.Replica, map[hostid.ID]bool{}
 	for _, report := range host.Reclaimer.ListUnreachableHosts() {
 		isUnreachable[report.ID] = true
 	}
-	members := []api.Member{}
+	members, hookRecords := make([]listedMember, 0, state.CountMembers()), map[hostid.Domain]epoch.HookRecord{}
 	for _, newest := range state.Epochs() {
+		hookRecords[newest.Domain] = newest.DecodeHookRecord()
 		for _, member := range newest.Members {
-			described := describeMember(state, member.ID)
-			described.IsUnreachable = isUnreachable[member.ID]
-			members = append(members, described)
+			members = append(members, listedMember{member, newest, state.Ring().CountOwned(member.ID)})
 		}
 	}
-	slices.SortFunc(members, func(left, right api.Member) int { return CompareHosts(left.Host, right.Host) })
-	return api.MemberList{Members: members}
+	return func(yield func(api.Member) bool) {
+		slices.SortFunc(members, func(left, right listedMember) int {
+			order := cmp.Or(cmp.Compare(left.table.Site, right.table.Site), cmp.Compare(left.Name, right.Name))
+			if order == 0 {
+				return cmp.Compare(left.ID.String(), right.ID.String())
+			}
+			return order
+		})
+		for _, member := range members {
+			described := api.Member{
+				Host:     api.Host{ID: member.ID.String(), Name: member.Name, Site: member.table.Site},
+				Endpoint: member.Endpoint, State: member.State.String(), OwnedCount: member.ownedCount,
+				IsVoter: member.table.Voters.Contains(member.ID.Node), IsUnreachable: isUnreachable[member.ID],
+				MachineID: member.MachineID, FenceHook: hookRecords[member.ID.Domain].GetStatus(member.ID).String(),
+			}
+			if !yield(described) {
+				return
+			}
+		}
+	}
 }
 
 // CompareHosts orders hosts by site, name and identity. It may run on any goroutine.

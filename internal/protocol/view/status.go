@@ -104,9 +104,9 @@ func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Sit
 		site.IsFreeAveraged = site.IsFreeAveraged && 2*site.UnreachableCount <= site.MemberCount
 		site.StrandedCount += report.OwnedCount
 	}
-	for _, owner := range host.Replica.Ring().ListOwners() {
+	for owner, ownedCount := range host.Replica.Ring().IterateOwners() {
 		if newest := host.Replica.Epoch(owner.Domain); newest != nil {
-			site, ownedCount := getSite(newest.Site), host.Replica.Ring().CountOwned(owner)
+			site := getSite(newest.Site)
 			site.OwnedCount += ownedCount
 			if owner.IsPool() || newest.IsRetired(owner) || host.Replica.IsClosed(owner.Domain) {
 				site.StrandedCount += ownedCount

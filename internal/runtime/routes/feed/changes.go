@@ -28,12 +28,19 @@ func (c *routeChanges) recordChange(change replica.Change) {
 		return
 	}
 	c.hasNewEpoch = true
-	for _, member := range change.Epoch.Members {
+	added, removed := change.Epoch.Members, change.Previous.Members
+	if delta := change.Delta; delta != nil {
+		added, removed = delta.Added, nil
+		for _, index := range delta.Removed {
+			removed = append(removed, change.Previous.Members[index])
+		}
+	}
+	for _, member := range added {
 		if previous := change.Previous.FindMember(member.ID); previous == nil || previous.Endpoint != member.Endpoint {
 			c.movedHosts = append(c.movedHosts, member.ID)
 		}
 	}
-	for _, previous := range change.Previous.Members {
+	for _, previous := range removed {
 		if change.Epoch.FindMember(previous.ID) == nil {
 			c.movedHosts = append(c.movedHosts, previous.ID)
 		}
@@ -59,10 +66,8 @@ func (c *routeChanges) addResolvedHosts(state *replica.Replica, changedEndpoints
 
 // collectOffsets returns the changed offsets, and those of movedHosts.
 func (c *routeChanges) collectOffsets(state *replica.Replica) *block.Set {
-	for _, id := range c.movedHosts {
-		for _, record := range state.Ring().ListOwnedRanges(id) {
-			c.offsets.AddSpan(record.Span)
-		}
+	for record := range state.Ring().IterateOwnedRanges(c.movedHosts...) {
+		c.offsets.AddSpan(record.Span)
 	}
 	return &c.offsets
 }
