@@ -44,7 +44,19 @@ Simulated: a donor loses power just after a grant, every message with its count 
 | Wait for 10 s of uptime (585562a9) | 0 of 32 | Refused for up to 9 s, also after a power failure |
 | **Wait until 1 s after the daemon's start, and for a former neighbor** | 0 of 200 with 24 hosts, 0 of 40 with 225 | Served within 1 s |
 
-Half of the last row's runs had a downtime of 1 s, and half none. A second probably suffices because the new process ends the old links, so the tree routes around them at once. The wait counts from the daemon's start and not from the first witness, so that no request outlasts its own timeout. It depends on the speed of gossip. If records come to spread more slowly, the recipient should pass the donor's count to the donor's keepers.
+Half of the last row's runs had a downtime of 1 s, and half none. A second probably suffices because the new process ends the old links, so the tree routes around them at once. The wait counts from the daemon's start and not from the first witness, so that no request outlasts its own timeout.
+
+### Slow waves
+
+Waves raised the time for a record to spread from 0.5 s to 3.5 s under load, and the window grew with it. Simulated as above with 40 hosts, no image of 24 served in an idle fleet. At 50 transfers a second the 19th gave a duplicate. With the counts delivered, none of 24 did.
+
+A witness now says whether its ring is busy, and the host then waits for an uptime of 5 s. No image of 40 served, with 60 hosts in one or two sites. The rule costs no frame. It refuses starts only if the daemon starts within about 4 s of the kernel, in a busy fleet.
+
+| Rejected, and not built | Why |
+|---|---|
+| The recipient passes each grant to the donor's keepers. | Three dials for each grant |
+| It does so only if the donor's confirmation is late. | Overload would then cause dials. |
+| The host floods its boot, and recipients answer. | A site's power failure would cause a flood for each host. |
 
 **Considered, and not built.**
 

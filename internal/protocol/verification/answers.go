@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/core/replica"
 )
 
 // A witness counts only once it has answered a request. The answer is
@@ -39,6 +40,8 @@ type witnessAnswer struct {
 	IsConfirmed bool   `cbor:"3,keyasint,omitempty"`
 	// VoterAges holds, for each voter whose replica the witness has merged since its boot, the age of that replica.
 	VoterAges map[hostid.Node]time.Duration `cbor:"4,keyasint,omitempty"`
+	// IsRingBusy means that waves may be slow. See ringActivity.
+	IsRingBusy bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ConnectNetwork lets the verifier ask its witnesses, and answer as one. network must
@@ -71,6 +74,7 @@ func (v *Verifier) requestAnswers() {
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		Incarnation: request.Incarnation, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
+		IsRingBusy: v.state.Supports(replica.FeatureWaves) && v.activity.isBusy(v.environment),
 	})
 	return nil
 }
@@ -83,6 +87,7 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 		return nil
 	}
 	v.witnesses[index].hasAnswered = true
+	v.hasBusyWitness = v.hasBusyWitness || answer.IsRingBusy
 	v.witnesses[index].isConfirmed = v.witnesses[index].isConfirmed || answer.IsConfirmed
 	for voter, age := range answer.VoterAges {
 		reachedAt := v.environment.Now() - min(max(age, 0), maxVoterAge)

@@ -85,3 +85,44 @@ func TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount(t *testing.
 		requireStaleBeforeServing(t, cluster, donor)
 	}
 }
+
+// startSlowWaves moves addresses among hosts for 8 s. It returns at the start of a wave, once their token bucket is empty.
+func startSlowWaves(cluster *simulator.Cluster, hosts []*simulator.Host) {
+	const interval, loadDuration = 50 * time.Millisecond, 8 * time.Second
+	for index := range int(loadDuration / interval) {
+		cluster.AfterFunc(time.Duration(index)*interval, func() {
+			hosts[index%len(hosts)].Claim(hosts[(index+1)%len(hosts)].Node.Allocator.CopySpace().Ready.Maximum())
+		})
+	}
+	cluster.RunFor(loadDuration / 2)
+	waveCount := cluster.SumCounters()["overlay.waves_started"]
+	cluster.PollUntil(loadDuration/2, func() bool { return cluster.SumCounters()["overlay.waves_started"] > waveCount })
+}
+
+func TestImageThatLacksATransferIsStaleAlthoughWavesAreSlow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", HasFastBoot: true}, 20, 10)
+		cluster.RunFor(10 * time.Second)
+		donor, recipient := cluster.Hosts[5], cluster.Hosts[19+seed%2]
+		startSlowWaves(cluster, cluster.Hosts[6:19])
+		cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Kind != messaging.KindChangeCounts {
+				message.Deliver()
+			}
+		}
+		donor.RestoreDisk(cutPowerAfterTransfer(t, donor, recipient))
+		requireStaleBeforeServing(t, cluster, donor)
+	}
+}
+
+func TestSlowWavesDelayOnlyAFastBoot(t *testing.T) {
+	t.Parallel()
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18"}, 8)
+	startSlowWaves(cluster, cluster.Hosts[2:])
+	for index, timeout := range []time.Duration{verification.WitnessTimeout / 2, verification.SpreadTimeout + 100*time.Millisecond} {
+		cluster.Options.HasFastBoot = index == 1
+		cluster.Hosts[index].Reboot()
+		require.True(t, cluster.RunUntil(timeout, cluster.Hosts[index].IsServing), "fast boot: %t", cluster.Options.HasFastBoot)
+	}
+}

@@ -28,6 +28,8 @@ const (
 	WitnessTimeout = time.Second
 	// RelayTimeout is the time in which the links of a host without power fail, and other hosts learn its change count.
 	RelayTimeout = 10 * time.Second
+	// SpreadTimeout is the time in which the waves of a busy ring bring a record to every host.
+	SpreadTimeout = 5 * time.Second
 )
 
 // ErrPending explains the phase Pending.
@@ -106,6 +108,9 @@ type Verifier struct {
 	// witnesses is in the order of the comparisons.
 	witnesses         []witness
 	hasMetRunningHost bool
+	// activity is that of the local ring. hasBusyWitness means that a witness has reported its own as busy.
+	activity       ringActivity
+	hasBusyWitness bool
 	// voterReachedAt holds when each voter had a replica that the local one includes.
 	voterReachedAt map[hostid.Node]time.Duration
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
@@ -135,16 +140,12 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
 	v.announceBoot()
 	v.overlay.OnSuperseded(v.handleSuperseded)
+	v.state.Subscribe(v.handleReplicaChange)
 	if progress.Phase == Confirmed {
 		return
 	}
 	v.clock.MonitorStalls(PeerTimeout)
 	v.overlay.Subscribe(messaging.Observer{ReachabilityChanged: v.recordLink, Synchronized: v.recordWitness})
-	v.state.Subscribe(func(change replica.Change) {
-		if change.Epoch != nil && v.progress.Phase != Confirmed {
-			v.task.ScheduleWithin(0)
-		}
-	})
 	v.previousEndpoint = v.findOtherEndpoint()
 	if progress.LastEndpoint != "" && progress.LastEndpoint != self.Endpoint {
 		v.previousEndpoint = progress.LastEndpoint
@@ -154,6 +155,15 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 		v.probePreviousEndpoint()
 		v.updatePhase()
 	})
+}
+
+func (v *Verifier) handleReplicaChange(change replica.Change) {
+	if len(change.Changed) > 0 {
+		v.activity.recordChange(v.environment)
+	}
+	if change.Epoch != nil && v.progress.Phase != Confirmed {
+		v.task.ScheduleWithin(0)
+	}
 }
 
 // findOtherEndpoint returns the endpoint of a row of this node, if that is not the host's.

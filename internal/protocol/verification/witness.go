@@ -68,7 +68,7 @@ func (v *Verifier) isWitnessed() bool {
 // hasNewestCount reports whether the witnesses have had the time to learn of the host's last change before its boot. Until
 // RelayTimeout has passed, only its former neighbors have its count, and only the recipient may know of a transfer.
 // Without a quorum, few hosts besides its successors ever get that count. No request waits longer than WitnessTimeout
-// for that if an adjacent member has answered.
+// for that if an adjacent member has answered, and the ring is not busy.
 func (v *Verifier) hasNewestCount() bool {
 	hasAnswer := func(nodes []hostid.Node) bool {
 		return slices.ContainsFunc(v.witnesses, func(known witness) bool {
@@ -79,11 +79,19 @@ func (v *Verifier) hasNewestCount() bool {
 	if len(successors) == 0 {
 		return true
 	}
-	isRelayed := v.isDue(v.loopStartedAt - v.progress.Uptime + RelayTimeout - v.environment.Now())
+	if v.hasBusyWitness && !v.hasUptime(SpreadTimeout) {
+		return false
+	}
+	isRelayed := v.hasUptime(RelayTimeout)
 	if isRelayed && hasAnswer(successors) {
 		return true
 	}
 	return (isRelayed || hasAnswer(successors) || hasAnswer(predecessors)) && v.hasElapsed(v.startedAt+WitnessTimeout)
+}
+
+// hasUptime is isDue for the time since the machine's boot.
+func (v *Verifier) hasUptime(uptime time.Duration) bool {
+	return v.isDue(v.loopStartedAt - v.progress.Uptime + uptime - v.environment.Now())
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.
