@@ -10,4 +10,4 @@
 
 **Cost.** Such a host now has the same waits after a boot as any other.
 
-**Test.** `TestImageOfASingleHostSiteWaitsForASlowKeeper`. The identity models were not extended to this layout.
+**Test.** `TestImageOfASingleHostSiteWaitsForASlowKeeper`. `model/identity/adjacent.pml` has sites of one to four hosts, and confirms an old image without `await_gateway_peer`.
