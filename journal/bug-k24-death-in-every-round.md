@@ -24,7 +24,7 @@ The earlier attempts restricted the donor, which cannot know where an address ca
 ## Checks
 
 - Four model configurations, `seal*`, have no violation. `seal` has one without each of the three rules. With two members the takeover under a seal was unreachable, because the owner retires first; those configurations now let no member retire. One with first admissions and re-admissions together exceeded 2 GB, and was split.
-- `TestSpaceReturnsAlthoughAHostDiesInEveryRound` replaces the expected failure. `seal_test.go` passes an address along the deaths, and three mutations give a duplicate there.
+- `TestSpaceReturnsAlthoughAHostDiesInEveryRound` requires the space, and keeps the expected failure for the retirement. `seal_test.go` passes an address along the deaths, and three mutations give a duplicate there.
 - Only 3 of 2,500 random schedules seal anything, so the campaign adds little here.
 
 **Cost.** A delta repeats all sealed spans, at most 4,096, when any changes.

@@ -82,8 +82,8 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | The other tests of vectors | A pending export, writes after a restore, dropped records, the last page, an answer without progress and a replaced member table each have a successor. | Equivalent. |
 | The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | New gap. Finish each change after the heal, then require every address. |
 | The campaign with depots † | It lifts the depots' restrictions when the hubs change. | **Weakened.** Keep them, and list the failure as a known issue. |
-| K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | **Weakened.** Keep the expected failure for retirement too. |
-| `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | **Weakened.** Test the original order too. |
+| K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | Weakened, and restored: retirement is an expected failure again. |
+| `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | Weakened, and restored. With a new machine ID the original order passes. With the same one, 1 of its seeds fails by design: the seed joins before the report, and the hook is not asked about a shared ID. That case asserts the shared ID, and that `reclaim --destroyed` returns the space. |
 | `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | **Weakened.** Apply 1 minute to everything but the rewrites. |
 | `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Weakened.** Limit those separately. |
 | `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Weakened:** another fault. Run both. |

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
 )
@@ -26,19 +27,43 @@ func TestInitOnAReinstalledSeedJoinsTheCluster(t *testing.T) {
 
 // The only seed is reinstalled with --cluster-id, and runs init while it is cut off.
 func TestInitWithAClusterIDFoundsNothing(t *testing.T) {
-	runScript(t, simulator.Options{SeedHostCount: 1, HasFenceHook: true}, func(s *script) {
+	runInit := func(s *script, machineID string) (peer *host, formerID hostid.ID) {
 		a := s.AddHosts("a", 4)
 		s.Bootstrap()
 		s.RunFor(settleTime)
-		a[0].Config.ClusterID = a[0].Node.Replica.Genesis().Cluster
-		id := a[0].ID()
+		formerID, a[0].Config.ClusterID = a[0].ID(), a[0].Node.Replica.Genesis().Cluster
 		seed := a[0].Reinstall()
+		seed.Config.MachineID = machineID
 		s.Isolate(seed)
 		s.RunUntil(time.Second, seed.IsRunning)
 		s.ErrorContains(seed.Init().Wait().Err, "--cluster-id")
-		// Once the seed has joined, both identities share a machine ID, and the fence hook is not asked.
-		s.waitForTakeover(a[1], id)
-		s.requireRecovery()
+		return a[1], formerID
+	}
+	options := simulator.Options{SeedHostCount: 1, HasFenceHook: true}
+	t.Run("new machine ID", func(t *testing.T) {
+		runScript(t, options, func(s *script) {
+			runInit(s, "machine-new")
+			s.requireRecovery()
+		})
+	})
+	t.Run("same machine ID, reported before the join", func(t *testing.T) {
+		runScript(t, options, func(s *script) {
+			s.waitForTakeover(runInit(s, "machine-a-0"))
+			s.requireRecovery()
+		})
+	})
+	// The hook is not asked about a machine ID of two members, so a seed that joins first leaves the reclaim to the operator.
+	t.Run("same machine ID, joined at once", func(t *testing.T) {
+		runScript(t, options, func(s *script) {
+			peer, formerID := runInit(s, "machine-a-0")
+			s.Heal()
+			s.RunFor(settleTime)
+			if newest := getEpoch(peer, formerID); !newest.IsRetired(formerID) {
+				s.Equal([]string{"machine-a-0"}, newest.SharedMachineIDs)
+				s.NoError(peer.Reclaim(true, formerID).Wait().Err)
+			}
+			s.requireRecovery()
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,6 +69,12 @@ func TestSpaceReturnsAlthoughAHostDiesInEveryRound(t *testing.T) {
 	for _, id := range victimIDs[:deathCount/2] {
 		s.Zero(observer.Node.Replica.Ring().CountOwned(id), "%s still owns addresses", id)
 	}
+	s.True(getEpoch(observer, victimIDs[0]).IsFencedOrRetired(victimIDs[0]))
+	var stall error
+	if !getEpoch(observer, victimIDs[0]).IsRetired(victimIDs[0]) {
+		stall = fmt.Errorf("the first host is not retired after %s", (s.Now() - startedAt).Round(time.Second))
+	}
+	knownbug.ExpectFailure(t, "K24", stall, "the first host is not retired")
 	s.requireRecovery()
 }
 
