@@ -26,6 +26,8 @@ const (
 	poolDelayFactor = 4
 	// useTimeout is how long after its last request a host without an allocation keeps a reserve of a pool.
 	useTimeout = time.Hour
+	// maxSharedTimeout leaves a waiting request the time for an order to another matchmaker.
+	maxSharedTimeout = time.Second
 )
 
 // poolMessage carries one message of a named pool's market.
@@ -62,6 +64,7 @@ func (n *poolNetwork) SetHandler(kind messaging.Kind, handler messaging.Handler)
 
 // poolRole holds what only the market of a named pool has.
 type poolRole struct {
+	refill *Refill
 	// base is the market of the default pool.
 	base    *market
 	network *poolNetwork
@@ -97,7 +100,7 @@ func (r *Refill) openMarket(pool string) *market {
 			opened.handleTopologyChange(0)
 		}
 	})
-	opened.pool = &poolRole{base: base, network: network, usedAt: env.DistantPast, basis: orderBasis{freeCount: -1}}
+	opened.pool = &poolRole{refill: r, base: base, network: network, usedAt: env.DistantPast, basis: orderBasis{freeCount: -1}}
 	opened.balancer.pool, opened.demand.pool = opened.pool, opened.pool
 	// The allocator's count goes back to its own start, and includes the requests of earlier markets.
 	opened.demand.createdCount = host.ViewSpace().Counts().Created
@@ -251,4 +254,24 @@ func (d *demand) usesPool() bool {
 		d.pool.usedAt = now
 	}
 	return now < d.pool.usedAt+useTimeout
+}
+
+// computeMinTimeout grows with the host's pools that have pending orders, so that they share one rate of retries.
+// It is 0 for the default pool, whose p is nil.
+func (p *poolRole) computeMinTimeout() (timeout time.Duration) {
+	if p == nil {
+		return 0
+	}
+	isPending := func(sent *sentOrder) bool { return sent.state != hasEnded }
+	for _, other := range p.refill.markets[1:] {
+		if other.pool != p && slices.ContainsFunc(other.requester.orders, isPending) {
+			timeout += 2 * minOrderTimeout
+		}
+	}
+	return min(timeout, maxSharedTimeout)
+}
+
+// mustYield reports whether an order for a named pool's reserve must wait, because a request waits in another pool.
+func (p *poolRole) mustYield(need shortage) bool {
+	return p != nil && need.waiterCount == 0 && p.refill.HasWaitingRequests()
 }

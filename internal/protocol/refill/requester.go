@@ -148,7 +148,7 @@ func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 		return env.DistantFuture
 	}
 	timeout := max(min(retryRoundTripCount*pending.roundTrip, exportTimeout), r.budget.computeTimeout(!pending.awaitsGrant()))
-	return pending.sentAt + timeout + pending.extension
+	return pending.sentAt + max(timeout, r.pool.computeMinTimeout()) + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders do not cover,
@@ -250,6 +250,8 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	switch {
 	case sized.Count == 0 || localOrderCount >= maxLocalOrderCount || (sized.UrgentCount == 0 && r.needsEvent):
 		return env.DistantFuture
+	case r.pool.mustYield(need):
+		return r.host.Now() + minOrderTimeout
 	case matchmaker == r.topology.self && len(r.spans) == 0 && r.host.Network.IsResuming() && !r.topology.isInSmallSite():
 		// The links to the matchmakers are being opened, and a search would only delay them.
 		return env.DistantFuture
