@@ -21,6 +21,7 @@ func (o *Ownership) handleChange(change replica.Change) {
 		o.applyListedHolders()
 	}
 	defer o.poolNetworkAddress()
+	o.rewriteAfterTransfer(change.Changed)
 	isFirstOwnEpoch := change.Epoch != nil && change.Previous == nil && change.Epoch.Domain == o.self.Domain
 	mayChangeQuarantines := len(o.quarantines) > 0 && (change.Epoch != nil || len(change.Conflicts) > 0)
 	affectsClosedDomain := change.Closures != nil || (change.Epoch != nil && o.state.IsClosed(change.Epoch.Domain))

@@ -73,11 +73,13 @@ func TestRangeOfAForeignOrRetiredAuthorIsRewritten(t *testing.T) {
 	takeover, grant := newTakeover(10, 15, 1, selfID), newRecord(30, 35, 1, 1, selfID, peerID)
 	f.receiveGossip(takeover, newRecord(20, 25, 1, 1, selfID, remoteID), grant)
 	require.True(t, f.scheduler.RunNext(time.Hour))
+	f.RewriteDueRanges()
 	rewritten := setSequence(1, newRecord(20, 25, 1, 2, selfID, selfID))
 	require.Equal(t, []ring.Record{takeover, rewritten, grant}, f.listRanges())
 
 	f.storeEpoch(7, 5, newMember(selfID, epoch.Active))
 	require.True(t, f.scheduler.RunNext(time.Hour))
+	f.RewriteDueRanges()
 	require.Equal(t, []ring.Record{takeover, rewritten, setSequence(2, newRecord(30, 35, 1, 2, selfID, selfID))}, f.listRanges())
 	require.False(t, f.scheduler.RunNext(time.Hour))
 }
@@ -166,7 +168,7 @@ func TestRewriteIsScheduledAtAStartAndNotPostponedByEpochs(t *testing.T) {
 		f.scheduler.AfterFunc(time.Duration(index)*20*time.Second, func() { f.storeEpoch(6+index, 3, newMember(selfID, epoch.Active)) })
 	}
 	for f.scheduler.RunNext(100 * time.Second) {
-		continue
+		f.RewriteDueRanges()
 	}
 	require.Equal(t, selfID, f.state.Ring().Lookup(20).Author)
 }

@@ -22,6 +22,7 @@ func TestRewriteDuringAnImportKeepsClaimedAndUnclaimedAddressesApart(t *testing.
 	for hasRun := true; hasRun; {
 		hasRun = f.scheduler.RunNext(5 * time.Minute)
 	}
+	f.RewriteDueRanges()
 	require.Equal(t, selfID, f.state.Ring().Lookup(20).Author)
 	for offset := block.Offset(10); offset < 30; offset++ {
 		require.Equal(t, offset != 20, f.state.Ring().Lookup(offset).Version.IsUnclaimed(), offset)

@@ -55,6 +55,7 @@ type Ownership struct {
 	remoteHolders  map[block.Offset]remoteHolder
 	observers      []func()
 	rewriteTask    *env.Task
+	isRewriteDue   bool
 
 	handleTransfer func()
 }
@@ -71,7 +72,7 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		handleTransfer: func() {},
 	}
 	state.SubscribeAt(replica.StageOwnership, o.handleChange)
-	o.rewriteTask = env.NewTask(environment, o.rewriteRanges)
+	o.rewriteTask = env.NewTask(environment, o.advanceRewrite)
 	state.SetBlockGuard(o.vacateSpan)
 	member.Subscribe(o.handleIdentityChange)
 	return o
@@ -119,7 +120,7 @@ func (o *Ownership) SetReadOnly(isReadOnly bool) {
 }
 
 // Subscribe registers an observer that runs synchronously after addresses have
-// been adopted or revoked. It must not call Transfer or Coalesce.
+// been adopted or revoked, or a rewrite has become due. It must not call Transfer or Coalesce.
 func (o *Ownership) Subscribe(observer func()) { o.observers = append(o.observers, observer) }
 
 // SetTransferHandler sets the function that runs in the event that has appended a transfer to the log.

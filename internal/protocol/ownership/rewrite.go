@@ -34,12 +34,38 @@ func (o *Ownership) planRewrites() (records ring.Records) {
 
 // scheduleRewrite follows each adoption of an export and each epoch of the host's domain.
 func (o *Ownership) scheduleRewrite() {
-	if !o.rewriteTask.IsScheduled() && len(o.planRewrites()) > 0 {
+	if !o.rewriteTask.IsScheduled() && !o.isRewriteDue && len(o.planRewrites()) > 0 {
 		o.rewriteTask.Reschedule(o.environment.AddJitter(rewriteDelay))
 	}
 }
 
-func (o *Ownership) rewriteRanges() {
+// advanceRewrite writes nothing when rewriteDelay ends. If each host wrote on its own timer, the ring of a large fleet would
+// change several times a second for a minute after its last transfer, and no two hosts would agree.
+func (o *Ownership) advanceRewrite() {
+	if o.isRewriteDue {
+		o.RewriteDueRanges()
+		return
+	}
+	o.isRewriteDue = true
+	o.notifyObservers()
+}
+
+// rewriteAfterTransfer makes a due rewrite follow the transfers among changed. A rewrite triggers no other.
+func (o *Ownership) rewriteAfterTransfer(changed ring.Records) {
+	isTransfer := func(record ring.Record) bool { return record.Kind() == ring.Grant || record.Kind() == ring.Export }
+	if o.isRewriteDue && slices.ContainsFunc(changed, isTransfer) {
+		o.rewriteTask.ScheduleWithin(0)
+	}
+}
+
+// RewriteDueRanges writes the records of planRewrites if rewriteDelay has passed. A host that
+// sees no transfer depends on this call, which belongs in a round that all hosts start together.
+func (o *Ownership) RewriteDueRanges() {
+	if !o.isRewriteDue {
+		return
+	}
+	o.isRewriteDue = false
+	o.rewriteTask.Cancel()
 	records := o.planRewrites()
 	o.environment.Counters["ownership.ranges_rewritten"] += uint64(len(records))
 	o.writeRecords(records)

@@ -93,6 +93,7 @@ func (d *Defragmenter) mergeRanges() {
 }
 
 func (d *Defragmenter) runRound(waitDuration time.Duration) {
+	defer d.host.Owner.RewriteDueRanges()
 	if d.host.Allocator.Mode() != allocator.Open {
 		return
 	}
