@@ -55,7 +55,9 @@ func (id ID) Compare(other ID) int {
 }
 
 // String returns DOMAIN-EPOCH-NODE.
-func (id ID) String() string { return fmt.Sprintf("%s-%d-%s", id.Domain, id.Epoch, id.Node) }
+func (id ID) String() string {
+	return fmt.Sprintf("%08x-%d-%016x", uint32(id.Domain), id.Epoch, uint64(id.Node))
+}
 
 // Parse is the inverse of ID.String. It ignores letter case and surrounding
 // white space.

@@ -5,8 +5,10 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/compact"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/ring"
 )
 
@@ -22,7 +24,30 @@ const (
 	// entryVector is a version vector, which cluster versions 3 and 4 have logged. A replay skips it.
 	entryVector
 	entryWave
+	// entryCompactRecords is a compact.Update, which refers to the newest epochs of the entries before it.
+	entryCompactRecords
 )
+
+// minCompactRecordCount is the size from which a batch is logged as entryCompactRecords. In a large
+// fleet, an entryRecords is three times as long, because it lists the identities of its hosts.
+const minCompactRecordCount = 256
+
+// emitRecords emits a batch after the entries of the epochs that findEpoch returns. If that is nil, it uses no epoch.
+func emitRecords(batch ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch, emit env.Emit) {
+	if findEpoch != nil && len(batch) >= minCompactRecordCount {
+		emit(entryCompactRecords, codec.Encode(compact.Encode(batch, findEpoch)))
+	} else {
+		emit(entryRecords, batch.Encode())
+	}
+}
+
+// captureTables returns the findEpoch of emitRecords, which may run on any goroutine.
+func (r *Replica) captureTables() func(hostid.Domain) *epoch.Epoch {
+	if !r.Supports(FeatureWaves) {
+		return nil
+	}
+	return (&Replica{epochs: r.epochs}).Epoch
+}
 
 // Restore replays one log entry. It notifies no observer.
 func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
@@ -45,6 +70,8 @@ func (r *Replica) Restore(kind env.EntryKind, payload []byte) error {
 		return nil
 	case entryWave:
 		return r.restoreWave(payload)
+	case entryCompactRecords:
+		return r.restoreCompactRecords(payload)
 	default:
 		return fmt.Errorf("replica: unknown entry kind %#x", kind)
 	}
@@ -72,6 +99,18 @@ func (r *Replica) restoreFlags(payload []byte) error {
 func (r *Replica) restoreRecords(payload []byte) error {
 	var records ring.Records
 	if err := records.UnmarshalBinary(payload); err != nil {
+		return err
+	}
+	return r.loadRecords(records)
+}
+
+func (r *Replica) restoreCompactRecords(payload []byte) error {
+	var update compact.Update
+	if err := codec.Decode(payload, &update); err != nil {
+		return err
+	}
+	records, err := update.Decode(make(ring.Records, 0, snapshotBatchSize), r.findNewestEpoch)
+	if err != nil {
 		return err
 	}
 	return r.loadRecords(records)
@@ -134,23 +173,23 @@ func (r *Replica) CaptureSnapshot() (emitEntries func(env.Emit)) {
 		header.AddEntry(entryPlan, codec.Encode(r.plan))
 	}
 	r.emitCheckpoints(checkpoints.AddEntry)
-	captured, epochs := r.ring.Clone(), make([]epoch.Epoch, len(r.epochs))
+	captured, findEpoch, epochs := r.ring.Clone(), r.captureTables(), make([]epoch.Epoch, len(r.epochs))
 	for index, newest := range r.epochs {
 		epochs[index] = *newest // The event loop may still cache a hash in the original.
 	}
 	return func(emit env.Emit) {
 		header.EmitEntries(emit)
-		var batch ring.Records
-		for record := range captured.Ranges(captured.Span()) {
-			if batch = append(batch, record); len(batch) == snapshotBatchSize {
-				emit(entryRecords, batch.Encode())
-				batch = batch[:0]
-			}
-		}
-		emit(entryRecords, batch.Encode())
 		for index := range epochs {
 			emit(entryEpoch, codec.Encode(&epochs[index]))
 		}
+		var batch ring.Records
+		for record := range captured.Ranges(captured.Span()) {
+			if batch = append(batch, record); len(batch) == snapshotBatchSize {
+				emitRecords(batch, findEpoch, emit)
+				batch = batch[:0]
+			}
+		}
+		emitRecords(batch, findEpoch, emit)
 		// A checkpoint follows the records of its wave.
 		checkpoints.EmitEntries(emit)
 	}

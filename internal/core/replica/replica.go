@@ -164,7 +164,7 @@ func (r *Replica) mergeRecords(records ring.Records, chain uint32, source env.Li
 	}
 	result := r.ring.Merge(records...)
 	r.history.addRecords(result.Changed, source, chain, r.ring.Digest())
-	appendRecords(result.Changed, appendEntry)
+	r.appendRecords(result.Changed, appendEntry)
 	r.reportMerge(result, source)
 	return nil
 }
@@ -176,9 +176,9 @@ func (r *Replica) checkRecords(records ring.Records) error {
 	return records.Validate(r.plan.Size())
 }
 
-func appendRecords(records ring.Records, appendEntry env.Emit) {
+func (r *Replica) appendRecords(records ring.Records, appendEntry env.Emit) {
 	for batch := range slices.Chunk(records, ring.BatchSize) {
-		appendEntry(entryRecords, batch.Encode())
+		emitRecords(batch, r.captureTables(), appendEntry)
 	}
 }
 

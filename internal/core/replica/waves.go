@@ -55,7 +55,7 @@ func (r *Replica) MergeWave(wave Wave, source env.LinkID) error {
 	r.history.addRecords(result.Changed, source, checkpoint.chain, r.ring.Digest())
 	// A replay of the log has only the newest member tables.
 	if len(result.Changed) < len(wave.Records)/2 || !wave.Encoded.IsDecodable(r.findNewestEpoch) {
-		appendRecords(result.Changed, r.log.Append)
+		r.appendRecords(result.Changed, r.log.Append)
 		wave.Encoded = compact.Update{}
 	}
 	r.storeCheckpoint(checkpoint, wave.Encoded)

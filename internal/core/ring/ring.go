@@ -159,14 +159,14 @@ func (r *Ring) prefetchEntries(records Records) (sum uint32) {
 	return sum
 }
 
-// reserveEntries sizes a nearly empty bucket for the leading records that start in
-// it, so that loading a snapshot allocates each bucket once.
+// reserveEntries sizes a bucket for the leading records that start in it, if they
+// outnumber its entries, so that loading a snapshot allocates each bucket once.
 func (r *Ring) reserveEntries(bucketIndex uint32, records Records) {
 	count, target := 0, &r.buckets[bucketIndex]
 	for count < len(records) && records[count].First/BucketSize == bucketIndex {
 		count++
 	}
-	if len(target.entries) <= 2 {
+	if len(target.entries) < count {
 		target.prepareWrite(min(len(target.entries)+count+1, BucketSize))
 	}
 }

@@ -7,6 +7,8 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/compact"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
@@ -17,6 +19,9 @@ const (
 	remotePageSize, localPageSize = 16384, 4096
 	// maxEmptyRingSpanCount is the number of changes up to which a host asks for a whole ring instead of comparing hashes.
 	maxEmptyRingSpanCount = 4096
+	// minCompactPageMemberCount is the fleet size from which a page is shorter if it refers to the member tables
+	// than if it lists its hosts. With 16,000 members it has a third of the bytes.
+	minCompactPageMemberCount = 1024
 	// maxQueryWaveCount exceeds the length of History.SampleCheckpoints.
 	maxQueryWaveCount = 64
 )
@@ -31,6 +36,9 @@ type catchUp struct {
 	// chain marks the fetched records in the History. It is 0 once head may lack any of them.
 	chain uint32
 	next  block.Offset
+	// tables holds the epochs that the last query has named. hasOtherTables means that the peer's differ under the same numbers.
+	tables         []*epoch.Epoch
+	hasOtherTables bool
 	// isComplete and lacksBase are the two results. After lacksBase, only hashes can find the difference.
 	isComplete, lacksBase bool
 }
@@ -48,8 +56,14 @@ func newCatchUp(history *replica.History, head replica.WaveID) *catchUp {
 	return c
 }
 
-func (c *catchUp) buildQuery(l *link) query {
+// buildQuery names large member tables if the answer is probably a full page.
+func (c *catchUp) buildQuery(host *localHost, l *link) query {
 	body := query{IsCatchUp: true, Head: c.head, IncludedEnd: l.getIncludedEnd(), First: c.next}
+	expectsFullPage := c.next != 0 || host.state.History().GetNewestCheckpoint().ID == 0
+	c.tables = nil
+	if expectsFullPage && !c.hasOtherTables && host.state.CountMembers() >= minCompactPageMemberCount {
+		c.tables, body.Epochs = host.state.AllEpochs(), host.listEpochNumbers()
+	}
 	for _, base := range c.bases {
 		body.Bases = append(body.Bases, base.ID)
 	}
@@ -68,6 +82,18 @@ func (c *catchUp) mergeAnswer(state *replica.Replica, l *link, body *answer) err
 		return fmt.Errorf("the answer has base %016x, which the query did not offer", body.Base)
 	case body.Next != 0 && body.Next <= c.next:
 		return fmt.Errorf("the answer to a query from offset %d makes no progress", c.next)
+	}
+	if body.Page.Batch != nil {
+		buffer := acquireRecordBuffer()
+		defer recordBuffers.Put(buffer)
+		records, err := body.Page.Decode(*buffer, func(name compact.Table) *epoch.Epoch { return findTable(c.tables, name) })
+		if errors.Is(err, compact.ErrUnknownTable) && c.tables != nil {
+			c.hasOtherTables = true
+			return nil
+		} else if err != nil {
+			return err
+		}
+		*buffer, body.Ring.Records = records, records
 	}
 	if !body.IsInHead || state.History().Includes(c.head) {
 		c.chain, body.Uncovered = 0, nil
@@ -94,11 +120,11 @@ func selectBase(history *replica.History, offered []replica.WaveID) (best replic
 	return best, found
 }
 
-func answerCatchUp(state *replica.Replica, l *link, body *query, pageSize int) (reply answer, err error) {
+func answerCatchUp(epochs *epochExchange, l *link, body *query, pageSize int) (reply answer, err error) {
 	if len(body.Bases) > maxQueryWaveCount {
 		return reply, fmt.Errorf("the query offers %d waves, which exceeds the limit of %d", len(body.Bases), maxQueryWaveCount)
 	}
-	history := state.History()
+	state, history := epochs.state, epochs.state.History()
 	base, found := selectBase(history, body.Bases)
 	spans, isComplete := history.ListMissing(base, body.IncludedEnd, l.id)
 	if !isComplete && !found {
@@ -108,6 +134,11 @@ func answerCatchUp(state *replica.Replica, l *link, body *query, pageSize int) (
 		spans = []block.Span{state.Ring().Span()}
 	}
 	reply.Ring.Records, reply.Next = listPage(state.Ring(), replica.JoinSpans(spans), body.First, pageSize)
+	if len(body.Epochs) > 0 {
+		reply.Page, reply.Ring.Records = compact.Encode(reply.Ring.Records, func(domain hostid.Domain) *epoch.Epoch {
+			return epochs.findRecentEpoch(compact.Table{Domain: domain, Number: body.Epochs[domain]})
+		}), nil
+	}
 	if head, _ := history.FindCheckpoint(body.Head); found && head.ID != base.ID && history.IsAncestor(base.ID, head.ID) {
 		reply.Base = base.ID
 		reply.Uncovered, reply.IsInHead = history.ListUncovered(head, remotePageSize)

@@ -154,11 +154,14 @@ func (w *walk) iterateSuccessors() iter.Seq2[int, successor] {
 func (w *walk) extendRadius() {
 	w.radius = max(math.MaxUint64>>8, w.radius<<4|0xf)
 	w.successors = w.successors[:0]
-	epochs := w.state.ListPeerEpochs()
-	for _, newest := range epochs {
-		if !w.includesSite(newest.Site) {
-			continue
-		}
+	// A node keeps its site for life, so the epochs of one site have all of its rows.
+	epochsBySite := make(map[string][]*epoch.Epoch)
+	included := slices.DeleteFunc(slices.Clone(w.state.ListPeerEpochs()), func(newest *epoch.Epoch) bool { return !w.includesSite(newest.Site) })
+	for _, newest := range included {
+		epochsBySite[newest.Site] = append(epochsBySite[newest.Site], newest)
+	}
+	for _, newest := range included {
+		epochs := epochsBySite[newest.Site]
 		for _, member := range newest.Members {
 			node, distance := member.ID.Node, w.computeDistance(newest.Site, member)
 			if distance <= w.radius && member.State != epoch.Fenced && node != w.self.Node && findMember(epochs, node) == member {

@@ -31,11 +31,16 @@ type epochExchange struct {
 
 // findRecentEpoch returns the newest or a recently replaced epoch, or nil.
 func (e *epochExchange) findRecentEpoch(name compact.Table) *epoch.Epoch {
-	for _, epochs := range [...][]*epoch.Epoch{e.state.AllEpochs(), e.replaced} {
-		for _, candidate := range epochs {
-			if candidate.Domain == name.Domain && candidate.Number == name.Number {
-				return candidate
-			}
+	if newest := e.state.Epoch(name.Domain); newest != nil && newest.Number == name.Number {
+		return newest
+	}
+	return findTable(e.replaced, name)
+}
+
+func findTable(epochs []*epoch.Epoch, name compact.Table) *epoch.Epoch {
+	for _, candidate := range epochs {
+		if candidate.Domain == name.Domain && candidate.Number == name.Number {
+			return candidate
 		}
 	}
 	return nil

@@ -52,7 +52,8 @@ type waveHeader struct {
 
 // query asks for epochs, or is one step of a pull. A link has at most one unanswered query of each sort per direction.
 type query struct {
-	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs.
+	// NeedsEpochs asks for the genesis and for every epoch newer than Epochs. With IsCatchUp,
+	// Epochs names the member tables to which the answer's Page may refer.
 	NeedsEpochs bool                   `cbor:"1,keyasint,omitempty"`
 	Epochs      epochNumbers           `cbor:"2,keyasint,omitempty"`
 	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
@@ -73,6 +74,8 @@ type answer struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
 	Epochs  []epochUpdate    `cbor:"2,keyasint,omitempty"`
 	Ring    ringdiff.Answer  `cbor:"3,keyasint"`
+	// Page replaces Ring.Records if a catch-up has named Epochs.
+	Page compact.Update `cbor:"12,keyasint,omitzero"`
 	// Next is the First of the next query, or 0.
 	Next block.Offset `cbor:"5,keyasint,omitempty"`
 	// LacksBase means that the peer can use neither Bases nor IncludedEnd.

@@ -88,7 +88,10 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 func (o *Overlay) assembleTopology(names []*seedName) {
 	o.maintenance = &maintenanceTimer{localHost: o.localHost, lastRunAt: env.DistantPast}
 	o.seeds = &seedLinks{localHost: o.localHost, links: o.links, problems: o.problems, maintenance: o.maintenance, names: names, replacementRetryAt: env.DistantPast}
-	o.topology = &topology{localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance}
+	o.topology = &topology{
+		localHost: o.localHost, links: o.links, seeds: o.seeds, observers: o.observers, maintenance: o.maintenance,
+		contacts: make(map[hostid.Node]*contact),
+	}
 	o.maintenance.task = env.NewTask(o.environment, o.maintainTopologyUnlessDeferred)
 	o.seeds.watchTask = env.NewTask(o.environment, o.seeds.probeWatchedSeeds)
 	o.Subscribe(messaging.Observer{ReachabilityChanged: func(node hostid.Node) {

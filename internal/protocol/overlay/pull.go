@@ -284,7 +284,7 @@ func (p *puller) advancePull(l *link) error {
 		active.catchUp = newCatchUp(p.state.History(), active.head)
 	}
 	if active.catchUp != nil && !active.catchUp.lacksBase {
-		p.sendQuery(l, active.catchUp.buildQuery(l))
+		p.sendQuery(l, active.catchUp.buildQuery(p.localHost, l))
 		return nil
 	}
 	if active.session == nil {
@@ -338,7 +338,7 @@ func (p *puller) handleQuery(l *link, body *query) (err error) {
 	case body.NeedsEpochs:
 		reply = p.fetcher.answerQuery(body)
 	case body.IsCatchUp:
-		reply, err = answerCatchUp(p.state, l, body, pageSize)
+		reply, err = answerCatchUp(p.fetcher.epochs, l, body, pageSize)
 	case body.Vector != nil:
 		reply, err = answerVectorQuery(p.fetcher.epochs, body, pageSize)
 	default:

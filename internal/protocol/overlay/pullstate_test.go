@@ -90,7 +90,7 @@ func TestAnswerPlacesOnlyEarlierWavesInTheHead(t *testing.T) {
 		require.NoError(t, p.state.MergeWave(wave, replica.Message))
 	}
 	for base, expected := range map[replica.WaveID]bool{first: true, branch: false} {
-		reply, err := answerCatchUp(p.state, l, &query{Bases: []replica.WaveID{base}, Head: second}, localPageSize)
+		reply, err := answerCatchUp(&epochExchange{localHost: &localHost{state: p.state}}, l, &query{Bases: []replica.WaveID{base}, Head: second}, localPageSize)
 		require.NoError(t, err)
 		require.Equal(t, expected, reply.IsInHead, "base %d", base)
 	}

@@ -87,8 +87,8 @@ func (s *seedLinks) recordOutage(current *maintenanceRun, silentCount int) {
 	previous, previousWindow := s.outage, s.computeWatchWindow()
 	s.outage = outage{sites: slices.Concat(current.unreachableSites, current.lostSpokes), silentCount: silentCount / cycleCount}
 	s.outage.hasLostSeed = slices.ContainsFunc(s.names, func(name *seedName) bool {
-		passed := current.contacts[name.lastNode]
-		return passed != nil && passed.failure != nil
+		passed := current.findVisited(name.lastNode)
+		return passed != nil && passed.hasFailed()
 	})
 	hasGrown := s.computeWatchWindow() < previousWindow || !slices.Equal(s.outage.sites, previous.sites)
 	if hasGrown && len(s.listWatchedSeeds()) > 0 {

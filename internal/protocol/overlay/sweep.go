@@ -23,13 +23,16 @@ var errSweepTimeout = errors.New("the machine did not accept the connection in t
 // that have been silent for hedgeDelay. Redials keep the scan rate and the full
 // timeout, so a sweep adds at most one dial per member and isolation.
 func (t *topology) sweepContacts(current *maintenanceRun) {
+	if t.sweepDialCount >= maxSweepDialCount {
+		return
+	}
 	untried := slices.DeleteFunc(slices.Clone(current.due), func(due *contact) bool { return due.retryAt != env.DistantPast })
-	if len(untried) == 0 || t.sweepDialCount >= maxSweepDialCount {
+	if len(untried) == 0 {
 		return
 	}
 	slices.SortStableFunc(untried, func(a, b *contact) int { return cmp.Compare(a.rank, b.rank) })
 	for _, l := range t.links.listAll() {
-		dialed := current.contacts[l.peer.Node]
+		dialed := current.findVisited(l.peer.Node)
 		isSilent := dialed != nil && dialed.dial == l && !l.isAccepted && current.now >= l.openedAt+hedgeDelay
 		if isSilent && dialed.rank >= priorityRankCount && len(t.links.byID)+len(untried) > maxScanConcurrency {
 			t.links.closeLink(l, errSweepTimeout)
@@ -38,7 +41,7 @@ func (t *topology) sweepContacts(current *maintenanceRun) {
 	for _, due := range untried[:max(0, min(len(untried), maxScanConcurrency-len(t.links.byID)))] {
 		t.countEvent("overlay.sweep_dials")
 		t.sweepDialCount++
-		t.dialContact(due)
+		t.dialContact(current, due)
 	}
 	current.due = slices.DeleteFunc(current.due, func(due *contact) bool { return due.dial != nil })
 	t.maintenance.scheduleRunAt(current.now + hedgeDelay)

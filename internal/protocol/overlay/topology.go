@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -77,6 +78,8 @@ type topology struct {
 	isPlanCurrent bool
 	// contacts has an entry for each member that the last maintenance visited.
 	contacts map[hostid.Node]*contact
+	// runCount is the number of maintenances so far.
+	runCount uint64
 	// scanCredit is the number of scan dials that may start now.
 	scanCredit float64
 	// sweepDialCount is the number of sweep dials since the host had a gossip link.
@@ -113,26 +116,59 @@ type contact struct {
 	// dial is the dial in progress, or nil.
 	dial    *link
 	retryAt time.Duration
-	// failure is why the last dial or link failed. It is nil while a link is open.
-	failure error
+	// failure is why the last dial or link failed. It is noFailure while a link is open.
+	failure contactFailure
 	// wasAccepted means that failure is of a dial that the member's machine accepted.
 	wasAccepted bool
+	// runNumber is that of the last maintenance that visited the member.
+	runNumber uint64
 }
+
+// contactFailure classifies an error. An isolated host has a contact for every member, and visits each in every maintenance.
+type contactFailure uint8
+
+const (
+	noFailure contactFailure = iota
+	failureFull
+	// failureReplaced means that another host, or one that refuses links, has the member's endpoint.
+	failureReplaced
+	failureOther
+)
+
+func classifyFailure(err error) contactFailure {
+	switch {
+	case err == nil:
+		return noFailure
+	case errors.Is(err, errPeerFull):
+		return failureFull
+	case errors.Is(err, errOtherNode) || isRefusal(err):
+		return failureReplaced
+	default:
+		return failureOther
+	}
+}
+
+func (c *contact) hasFailed() bool { return c.failure != noFailure }
 
 // isSilent reports whether the machine of an unresponsive member accepts no connection.
 func (c *contact) isSilent() bool { return !c.wasAccepted && (c.dial == nil || !c.dial.isAccepted) }
 
-// isReplaced reports whether another host, or one that refuses links, has the member's endpoint.
-func (c *contact) isReplaced() bool {
-	return c.wasAccepted && (errors.Is(c.failure, errOtherNode) || isRefusal(c.failure))
-}
+func (c *contact) isReplaced() bool { return c.wasAccepted && c.failure == failureReplaced }
 
 // maintenanceRun is the working state of one maintenance.
 type maintenanceRun struct {
 	now time.Duration
 	// elapsed is the time since the previous maintenance.
-	elapsed  time.Duration
+	elapsed time.Duration
+	// contacts is that of the topology. Those that this run has visited have its number.
 	contacts map[hostid.Node]*contact
+	number   uint64
+	// isSparse means that the previous run has visited at most maxSparseContactCount members.
+	isSparse bool
+	// abandoned holds the dials to previous endpoints of members.
+	abandoned []*link
+	// retryAt is the earliest time at which a visited contact needs another run.
+	retryAt time.Duration
 	// due holds the contacts to dial.
 	due []*contact
 	// required holds the links that must stay open.
@@ -143,6 +179,14 @@ type maintenanceRun struct {
 	unreachableSites []string
 	// lostSpokes lists those of the downlinks. They need no substitute, because a spoke tries other hosts itself.
 	lostSpokes []string
+}
+
+// findVisited returns the contact of node if this run has visited it, or else nil.
+func (r *maintenanceRun) findVisited(node hostid.Node) *contact {
+	if visited := r.contacts[node]; visited != nil && visited.runNumber == r.number {
+		return visited
+	}
+	return nil
 }
 
 // walkResult describes how far a walk went.
@@ -173,9 +217,16 @@ func (t *topology) maintainTopology() {
 		t.plan, t.isPlanCurrent = t.buildPlan(t.plan), true
 	}
 	now := t.environment.Now()
-	current := &maintenanceRun{now: now, elapsed: now - t.maintenance.lastRunAt, contacts: make(map[hostid.Node]*contact, len(t.contacts))}
+	t.runCount++
+	current := &maintenanceRun{
+		now: now, elapsed: now - t.maintenance.lastRunAt, contacts: t.contacts, number: t.runCount,
+		isSparse: len(t.contacts) <= maxSparseContactCount, retryAt: env.DistantFuture,
+	}
 	t.maintenance.lastRunAt = now
 	silentCount := t.followWalks(current)
+	if current.retryAt != env.DistantFuture {
+		t.maintenance.scheduleRunAt(current.retryAt)
+	}
 	t.seeds.recordOutage(current, silentCount)
 	// Peers cannot dial a host whose row is missing or has an old endpoint.
 	isDialable := t.plan.member != nil && t.plan.member.Endpoint == t.self.Endpoint
@@ -202,7 +253,7 @@ func (t *topology) maintainTopology() {
 	t.dialContacts(current, min(maxScanRate, minScanRate+scanRatePerMember*float64(silentCount)))
 	t.releaseSurplusLinks(current)
 	t.cancelSurplusDials(current)
-	t.contacts, t.maintenance.contactCount = current.contacts, len(current.contacts)
+	t.maintenance.contactCount = len(t.contacts)
 }
 
 // areSeedsDue reports whether areNeeded has been true for this host's random delay.
@@ -323,25 +374,25 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 		}
 		l := t.links.findGossipLink(next.ID.Node)
 		if l != nil {
-			visited.failure, visited.wasAccepted, result.isConnected = nil, false, true
+			visited.failure, visited.wasAccepted, result.isConnected = noFailure, false, true
 			current.required = append(current.required, l)
 		}
 		// A joiner has its seeds. Passing every full member would let a large site scan a small one.
-		isLast := l != nil || (errors.Is(visited.failure, errPeerFull) && (t.plan.member == nil || rank >= priorityRankCount))
+		isLast := l != nil || (visited.failure == failureFull && (t.plan.member == nil || rank >= priorityRankCount))
 		hasSlowDial := visited.dial != nil && current.now >= visited.dial.openedAt+hedgeDelay
 		switch {
 		case isLast:
 			// A full hub is no reason for a joiner to turn to the spokes.
 			result.mayConnect = t.plan.member == nil
-		case visited.failure != nil || hasSlowDial:
+		case visited.hasFailed() || hasSlowDial:
 			if visited.isSilent() {
 				result.silentCount++
-				hasFailure = hasFailure || visited.failure != nil
+				hasFailure = hasFailure || visited.hasFailed()
 			}
 			if visited.isReplaced() {
 				replacedCount++
 			}
-			if visited.failure == nil {
+			if !visited.hasFailed() {
 				slowCount++
 				result.mayConnect = result.mayConnect || !visited.isSilent()
 				isLast = !hasFailure && slowCount > priorityRankCount
@@ -366,30 +417,33 @@ func (t *topology) followWalk(current *maintenanceRun, path *walk, hasFailure bo
 // visitMember returns the contact of member, and marks it as due if it needs a dial.
 func (t *topology) visitMember(current *maintenanceRun, member *epoch.Member, rank int) *contact {
 	node := member.ID.Node
-	if visited := current.contacts[node]; visited != nil {
+	visited := t.contacts[node]
+	if visited != nil && visited.runNumber == current.number {
 		visited.rank = min(visited.rank, rank)
 		return visited
 	}
-	visited := t.contacts[node]
-	if visited == nil || visited.member.Endpoint != member.Endpoint {
+	if visited == nil || (visited.member != member && visited.member.Endpoint != member.Endpoint) {
+		if visited != nil && visited.dial != nil {
+			current.abandoned = append(current.abandoned, visited.dial)
+		}
 		visited = &contact{retryAt: env.DistantPast}
+		t.contacts[node] = visited
 	}
-	visited.member, visited.rank = member, rank
-	current.contacts[node] = visited
+	visited.member, visited.rank, visited.runNumber = member, rank, current.number
 	switch {
 	case t.links.findGossipLink(node) != nil:
-	case visited.dial != nil && visited.failure != nil && visited.isSilent() && len(t.contacts) <= maxSparseContactCount:
+	case visited.dial != nil && visited.hasFailed() && visited.isSilent() && current.isSparse:
 		if overlapAt := visited.dial.openedAt + overlapInterval; current.now < overlapAt {
-			t.maintenance.scheduleRunAt(overlapAt)
+			current.retryAt = min(current.retryAt, overlapAt)
 		} else {
 			current.due = append(current.due, visited)
 		}
 	case visited.dial != nil:
 		if hedgeAt := visited.dial.openedAt + hedgeDelay; current.now < hedgeAt {
-			t.maintenance.scheduleRunAt(hedgeAt)
+			current.retryAt = min(current.retryAt, hedgeAt)
 		}
 	case current.now < visited.retryAt:
-		t.maintenance.scheduleRunAt(visited.retryAt)
+		current.retryAt = min(current.retryAt, visited.retryAt)
 	default:
 		current.due = append(current.due, visited)
 	}
@@ -402,30 +456,39 @@ func (t *topology) dialContacts(current *maintenanceRun, scanRate float64) {
 	if len(current.due) == 0 {
 		return
 	}
-	slices.SortStableFunc(current.due, func(a, b *contact) int {
-		return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank))
-	})
 	slotCount := max(minScanConcurrency, maxScanConcurrency>>t.links.countSlowHandshakes())
-	for _, visited := range current.contacts {
-		if visited.dial != nil && visited.rank >= priorityRankCount {
+	for _, l := range t.links.byID {
+		if visited := current.findVisited(l.peer.Node); visited != nil && visited.dial == l && visited.rank >= priorityRankCount {
 			slotCount--
 		}
 	}
-	for _, due := range current.due {
-		switch {
-		case due.rank < priorityRankCount:
-			t.dialContact(due)
-		case t.scanCredit >= 1 && slotCount > 0:
-			slotCount--
+	for _, due := range selectDue(current.due, max(0, min(slotCount, int(t.scanCredit)))) {
+		if due.rank >= priorityRankCount {
 			t.scanCredit--
 			t.countEvent("overlay.scan_dials")
-			t.dialContact(due)
 		}
+		t.dialContact(current, due)
 	}
 	t.maintenance.scheduleRunAt(current.now + hedgeDelay)
 }
 
-func (t *topology) dialContact(target *contact) {
+// selectDue returns the contacts of a priority rank and scanCount others, longest overdue first.
+func selectDue(due []*contact, scanCount int) []*contact {
+	compareContacts := func(a, b *contact) int { return cmp.Or(cmp.Compare(a.retryAt, b.retryAt), cmp.Compare(a.rank, b.rank)) }
+	var priority, scanned []*contact
+	for _, candidate := range due {
+		switch {
+		case candidate.rank < priorityRankCount:
+			priority = append(priority, candidate)
+		case len(scanned) < scanCount || (scanCount > 0 && compareContacts(candidate, scanned[scanCount-1]) < 0):
+			index := sort.Search(len(scanned), func(index int) bool { return compareContacts(candidate, scanned[index]) < 0 })
+			scanned = slices.Insert(scanned[:min(len(scanned), scanCount-1)], index, candidate)
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(append(priority, scanned...)), compareContacts)
+}
+
+func (t *topology) dialContact(current *maintenanceRun, target *contact) {
 	reason := purposeMember
 	if t.plan.member == nil {
 		reason = purposeJoiner
@@ -447,7 +510,7 @@ func (t *topology) dialContact(target *contact) {
 			if target.wasAccepted = err != nil && dial.isAccepted; target.wasAccepted {
 				target.retryAt = dial.openedAt + t.environment.AddJitter(handshakeRedialInterval)
 			}
-			target.dial, target.failure = nil, err
+			target.dial, target.failure = nil, classifyFailure(err)
 		}
 		t.maintenance.scheduleRun()
 		if err != nil && !errors.Is(err, errPeerFull) && t.expectsPath(target.member) {
@@ -455,10 +518,10 @@ func (t *topology) dialContact(target *contact) {
 		}
 	})
 	target.dial = dial
-	if !target.wasAccepted && (target.failure != nil || target.rank >= priorityRankCount) {
+	if !target.wasAccepted && (target.hasFailed() || target.rank >= priorityRankCount) {
 		dial.handleAcceptance = func() { t.admitHandshake(target, dial) }
 	}
-	if target.failure != nil && len(t.contacts) <= maxSparseContactCount {
+	if target.hasFailed() && current.isSparse {
 		t.maintenance.scheduleRunAt(dial.openedAt + overlapInterval)
 	}
 }
@@ -500,15 +563,21 @@ func (t *topology) releaseSurplusLinks(current *maintenanceRun) {
 	}
 }
 
-// cancelSurplusDials ends the dials to members that no walk reaches any more. It keeps a dial
+// cancelSurplusDials forgets the members that no walk reaches any more, and ends their dials.
+// It keeps a dial
 // that has sent its hello, because the peer may already rely on that link instead of its own dial.
 func (t *topology) cancelSurplusDials(current *maintenanceRun) {
-	var surplus []*link
+	surplus := current.abandoned
 	for node, previous := range t.contacts {
-		if previous.dial != nil && !previous.dial.isUp && current.contacts[node] != previous {
+		if previous.runNumber == current.number {
+			continue
+		}
+		delete(t.contacts, node)
+		if previous.dial != nil {
 			surplus = append(surplus, previous.dial)
 		}
 	}
+	surplus = slices.DeleteFunc(surplus, func(l *link) bool { return l.isUp })
 	slices.SortFunc(surplus, compareLinkIDs)
 	for _, l := range surplus {
 		t.links.releaseLink(l)
@@ -520,7 +589,7 @@ func (t *topology) handleNeighborLoss(node hostid.Node, cause error) {
 	if cause != nil {
 		t.countEvent("overlay.links_failed")
 		if lost := t.contacts[node]; lost != nil {
-			lost.failure = cause
+			lost.failure = classifyFailure(cause)
 		}
 	}
 	t.maintenance.scheduleRun()
