@@ -78,6 +78,8 @@ type Report struct {
 	FounderCount int        `json:"founder_count"`
 	// ClockSkew is the allowance that was applied between machines.
 	ClockSkew history.Microseconds `json:"clock_skew_us"`
+	// TimedOffsetStride, if above 1, means that about one ring record in so many was timed.
+	TimedOffsetStride uint32 `json:"timed_offset_stride,omitempty"`
 	// OpCounts counts the requests and faults, warm-up included.
 	OpCounts map[string]int `json:"op_counts"`
 
@@ -91,6 +93,7 @@ type Report struct {
 	Bursts                  []BurstReport   `json:"bursts"`
 	Lifecycle               LifecycleReport `json:"lifecycle"`
 	Resources               ResourceReport  `json:"resources"`
+	Machines                MachineReport   `json:"machines"`
 	Depots                  DepotReport     `json:"depots"`
 	Partitions              []Interval      `json:"partitions"`
 	RangeCounts             []RangeCount    `json:"range_counts"`
@@ -114,6 +117,8 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 		FounderCount: len(r.header.Hosts),
 		ClockSkew:    r.skew,
 		OpCounts:     r.opCounts,
+
+		TimedOffsetStride: r.shards[0].TimedOffsetStride,
 	}
 	durability, spaceReturn := newVerdict(Durability), newVerdict(SpaceReturn)
 	holdings := r.checkContainers(durability, spaceReturn)
@@ -132,6 +137,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Bursts = r.measureBursts()
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
+	report.Machines = r.measureMachines()
 	report.Depots = r.measureDepots()
 	report.Pools = r.measurePools()
 	report.Supply = r.measureSupply(holdings, report.Resources.Counters)

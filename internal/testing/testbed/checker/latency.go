@@ -48,6 +48,8 @@ type StartStatistics struct {
 type LatencyReport struct {
 	Overall     StartStatistics `json:"overall"`
 	WorstWindow StartStatistics `json:"worst_window"`
+	// MostStarvedWindow has the highest starved share, as WorstWindow has the highest late share.
+	MostStarvedWindow StartStatistics `json:"most_starved_window"`
 	// WithoutFault covers the hosts that no fault hit during the run.
 	WithoutFault  StartStatistics `json:"without_fault"`
 	HostDownCount int             `json:"host_down_count"`
@@ -62,6 +64,8 @@ type startList []*request
 func (r *request) isLate() bool {
 	return r.Outcome != localapi.OK || r.Until-r.scheduled > LateThreshold
 }
+
+func (r *request) isStarved() bool { return r.isLate() && (r.Waited || r.Outcome != localapi.OK) }
 
 // listStarts needs the isRepeat marks of checkContainers.
 func (r *run) listStarts(hosts []*host) (starts startList, hostDownCount int) {
@@ -106,7 +110,7 @@ func (s startList) summarizePeriod(from, duration history.Microseconds) StartSta
 			continue
 		}
 		statistics.LateCount++
-		if start.Waited || start.Outcome != localapi.OK {
+		if start.isStarved() {
 			statistics.StarvedCount++
 		}
 		if start.Outcome != localapi.OK {
@@ -122,20 +126,20 @@ func (s startList) summarizePeriod(from, duration history.Microseconds) StartSta
 	return statistics
 }
 
-// findWorstWindow returns the start of the window with the highest late share.
+// findWorstWindow returns the start of the window with the highest share of isCounted.
 // Windows stay within the starts' span, unless that is shorter than one window.
-func (s startList) findWorstWindow() history.Microseconds {
-	lateCounts := make([]int, len(s)+1) // prefix sums
+func (s startList) findWorstWindow(isCounted func(*request) bool) history.Microseconds {
+	counts := make([]int, len(s)+1) // prefix sums
 	for index, start := range s {
-		lateCounts[index+1] = lateCounts[index]
-		if start.isLate() {
-			lateCounts[index+1]++
+		counts[index+1] = counts[index]
+		if isCounted(start) {
+			counts[index+1]++
 		}
 	}
 	worstFrom, worstShare := s[0].scheduled, 0.0
 	for from := worstFrom; from+lateWindow-lateWindowStep <= s[len(s)-1].scheduled; from += lateWindowStep {
 		first, end := s.countBefore(from), s.countBefore(from+lateWindow)
-		if share := computeShare(lateCounts[end]-lateCounts[first], end-first); share > worstShare {
+		if share := computeShare(counts[end]-counts[first], end-first); share > worstShare {
 			worstFrom, worstShare = from, share
 		}
 	}
@@ -152,7 +156,8 @@ func (r *run) measureLatency() LatencyReport {
 	report.Overall = starts.summarizePeriod(span.From, never)
 	healthyStarts, _ := r.listStarts(slices.DeleteFunc(slices.Clone(r.hosts), (*host).hasHadFault))
 	report.WithoutFault = healthyStarts.summarizePeriod(span.From, never)
-	report.WorstWindow = starts.summarizePeriod(starts.findWorstWindow(), lateWindow)
+	report.WorstWindow = starts.summarizePeriod(starts.findWorstWindow((*request).isLate), lateWindow)
+	report.MostStarvedWindow = starts.summarizePeriod(starts.findWorstWindow((*request).isStarved), lateWindow)
 	report.SyncMilliseconds = r.summarizeSyncTimes(span)
 	step := max(minTimelineStep, (span.Until-span.From)/maxTimelinePointCount)
 	for from := span.From; from <= span.Until; from += step {

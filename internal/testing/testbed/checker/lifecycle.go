@@ -30,6 +30,8 @@ type LifecycleReport struct {
 	// FirstAddressMilliseconds runs from the launch of a joiner until it has served its first start.
 	// It covers the joins that name a container.
 	FirstAddressMilliseconds Distribution `json:"join_to_first_address_ms"`
+	// UnservedJoinerCount of those joiners got no address, although they were not destroyed.
+	UnservedJoinerCount int `json:"unserved_joiner_count"`
 	// ReclaimMilliseconds runs from the destruction of a host until it owns nothing.
 	ReclaimMilliseconds Distribution `json:"reclaim_ms"`
 }
@@ -50,6 +52,8 @@ func (r *run) measureLifecycle() (report LifecycleReport) {
 		}
 		if h.join.Container != "" && firstAddressAt != never {
 			firstAddressDurations = append(firstAddressDurations, (firstAddressAt - h.join.SentAt()).Milliseconds())
+		} else if h.join.Container != "" && !h.hasDeparted() {
+			report.UnservedJoinerCount++
 		}
 		for op, values := range h.startDurations {
 			durations[op] = append(durations[op], values...)

@@ -16,6 +16,7 @@ type shard struct {
 	history.Run
 	coldStart history.Record
 	outages   intervalSet
+	loads     []history.Record
 	// progress is the time before which every request that was sent is recorded.
 	progress history.Microseconds
 	// sampledAt is the last time at which a daemon of the machine answered a sample.
@@ -146,6 +147,8 @@ func (r *run) addRecord(record history.Record) error {
 		current.coldStart = record
 	case history.Outage:
 		current.outages = append(current.outages, Interval{record.At, record.CompletedAt()})
+	case history.MachineLoad:
+		current.loads = append(current.loads, record)
 	case history.Progress:
 		current.progress = record.At
 	case history.Settle:

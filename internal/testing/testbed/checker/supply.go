@@ -31,6 +31,7 @@ type SupplyReport struct {
 	EarlyReuseShare float64 `json:"early_reuse_share"`
 	// SoonReuseCount is the part of EarlyReuseCount that was released less than 10 s earlier.
 	SoonReuseCount int          `json:"soon_reuse_count"`
+	SoonReuseShare float64      `json:"soon_reuse_share"`
 	CIDRsPerHost   Distribution `json:"cidrs_per_host"`
 }
 
@@ -61,6 +62,7 @@ func (r *run) measureSupply(holdings []holding, counters map[string]int64) Suppl
 	slices.Sort(endTimes)
 	starts, _ := r.listStarts(r.hosts)
 	report.EarlyReuseShare = computeShare(report.EarlyReuseCount, len(starts))
+	report.SoonReuseShare = computeShare(report.SoonReuseCount, len(starts))
 
 	startsByBand := make([]startList, len(fillBands))
 	for _, start := range starts {

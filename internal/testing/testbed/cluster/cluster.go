@@ -73,7 +73,7 @@ func (c *Cluster) AddHost(name, site string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.registerHosts(seeds, location), c.saveMachineList())
+	return errors.Join(c.registerHosts(seeds, location), c.appendMachineChange("+"+name))
 }
 
 // FindHost returns the newest local host called name, or nil.

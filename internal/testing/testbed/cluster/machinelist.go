@@ -1,34 +1,38 @@
 package cluster
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 
+	"ringlet/internal/testing/testbed/fence"
 	"ringlet/internal/testing/testbed/trace"
 )
 
+// inventoryScript prints the names whose last line in the list of changes begins with "+".
+const inventoryScript = `#!/bin/sh
+exec awk '{ sign[substr($0, 2)] = substr($0, 1, 1) }
+	END { for (name in sign) if (sign[name] == "+") print name }' "$0.txt"
+`
+
 func (c *Cluster) createInventoryCommand() error {
-	const script = "#!/bin/sh\nexec cat \"$0.txt\"\n"
-	if err := os.WriteFile(filepath.Join(c.config.WorkDirectory, trace.InventoryCommand), []byte(script), 0o700); err != nil {
-		return err
+	path := filepath.Join(c.config.WorkDirectory, trace.InventoryCommand)
+	var changes []byte
+	for _, host := range c.topology.Hosts() {
+		changes = append(changes, "+"+host.Name+"\n"...)
 	}
-	return c.saveMachineList()
+	return errors.Join(os.WriteFile(path, []byte(inventoryScript), 0o700), os.WriteFile(path+".txt", changes, 0o600))
 }
 
-func (c *Cluster) saveMachineList() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// appendMachineChange takes "+" or "-", followed by the name of a host.
+func (c *Cluster) appendMachineChange(change string) error {
 	path := filepath.Join(c.config.WorkDirectory, trace.InventoryCommand+".txt")
-	if err := os.WriteFile(path+".new", []byte(strings.Join(c.topology.ListRemainingNames(), "\n")+"\n"), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return fence.AppendToFile(path, []byte(change+"\n"))
 }
 
 // MarkDeparted removes the host called name, which may belong to any machine,
 // from later seed lists and from the output of trace.InventoryCommand.
 func (c *Cluster) MarkDeparted(name string) error {
 	c.topology.MarkDeparted(name)
-	return c.saveMachineList()
+	return c.appendMachineChange("-" + name)
 }

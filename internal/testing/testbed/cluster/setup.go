@@ -82,7 +82,10 @@ func (c *Cluster) createKey() (err error) {
 }
 
 func (c *Cluster) createNetwork() (err error) {
-	layout := topology.Layout{Machines: c.config.Machines, BasePort: c.config.BasePort, DedicatedHosts: c.config.DedicatedHosts}
+	layout := topology.Layout{
+		Machines: c.config.Machines, LocalMachine: c.config.MachineIndex,
+		BasePort: c.config.BasePort, DedicatedHosts: c.config.DedicatedHosts,
+	}
 	if !c.config.IsMultiMachine() {
 		loopbackLayout, reservation, err := network.ReserveLoopbackLayout()
 		if err != nil {

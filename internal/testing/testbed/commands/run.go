@@ -1,7 +1,6 @@
 package commands
 
 import (
-	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -44,6 +43,7 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 	flags.StringVar(&daemons.RingletPath, "ringlet", "", "`PATH` of the ringlet executable (default: beside this one, then on PATH)")
 	flags.StringVar(&daemons.OldRingletPath, "old-ringlet", "", "`PATH` of the executable that each founder runs until its upgrade")
 	flags.BoolVar(&o.config.TimesRecords, "time-records", true, "time each ring record through the daemons' debug logs; without it, a heal under load cannot pass")
+	flags.Uint32Var(&o.config.TimedOffsetStride, "time-every", 1, "time only the ring records whose first offset is a multiple of `N`, which keeps a large run's history small")
 	flags.StringVar((*string)(&daemons.NetworkMode), "network", string(defaultMode), "how partitions are applied: auto, nftables, proxy or direct")
 	flags.DurationVar(&daemons.SiteDelay, "site-delay", 0, "one-way delay between sites; selects the proxy")
 	flags.StringVar(&daemons.WorkDirectory, "work-dir", "", "`DIRECTORY` for logs and the fence hook (default: temporary, removed after a clean run)")
@@ -65,7 +65,7 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 	}
 }
 
-// selectNetworkMode resolves the automatic mode. For nftables it runs the whole
+// selectNetworkMode resolves the automatic mode. For nftables on one machine it runs the whole
 // command again in a private network namespace, and returns its exitStatus.
 func (o *runOptions) selectNetworkMode(command *cobra.Command) error {
 	daemons := &o.config.Cluster
@@ -81,11 +81,8 @@ func (o *runOptions) selectNetworkMode(command *cobra.Command) error {
 			daemons.NetworkMode = network.ModeProxy
 		}
 	}
-	if daemons.NetworkMode != network.ModeNftables || network.IsInNamespace() {
+	if daemons.NetworkMode != network.ModeNftables || network.IsInNamespace() || daemons.IsMultiMachine() {
 		return nil
-	}
-	if daemons.IsMultiMachine() {
-		return errors.New("--network nftables isolates this machine: use direct or proxy with --machines")
 	}
 	exitCode, err := network.RunInNamespace(command.Context())
 	if err != nil {

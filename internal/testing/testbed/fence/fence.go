@@ -3,6 +3,7 @@
 package fence
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,11 +13,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
-
-	"github.com/google/renameio/v2"
 
 	"ringlet/internal/platform/fencehook"
+	"ringlet/internal/testing/testbed/jsonlines"
 	"ringlet/internal/testing/testbed/topology"
 )
 
@@ -26,34 +25,35 @@ const (
 	// destroyedMachinesFile lists the indexes of the machines that were destroyed
 	// from outside. The operator writes it; the testbed only reads it.
 	destroyedMachinesFile = "destroyed-machines"
-	inventoryFile         = "inventory.json"
+	inventoryFile         = "inventory.jsonl"
 	executableLink        = "fence-hook-executable"
 	hookScript            = "#!/bin/sh\nexec \"${0%/*}/" + executableLink + "\" " + HookCommand + " \"${0%/*}\"\n"
 )
 
-type inventoryState struct {
-	// DestroyedNames covers every identity of a name until the name is reused.
-	DestroyedNames map[string]bool `json:"destroyed_names"`
-	DestroyedIDs   map[string]bool `json:"destroyed_ids"`
-	MachineByName  map[string]int  `json:"machine_by_name"`
+// inventoryEntry is one line of inventoryFile. A later line about a name replaces earlier ones.
+type inventoryEntry struct {
+	Name        string `json:"name"`
+	Machine     int    `json:"machine,omitempty"`
+	IsDestroyed bool   `json:"destroyed,omitempty"`
+	// DestroyedIDs stay destroyed when the name is reused.
+	DestroyedIDs []string `json:"destroyed_ids,omitempty"`
 }
 
-// Inventory records destroyed hosts in a directory. It is safe for concurrent use.
+// Inventory records hosts in a directory. It only appends, so that a change costs the same in
+// a fleet of any size. It is safe for concurrent use.
 type Inventory struct {
 	directory string
-	mutex     sync.Mutex
-	state     inventoryState
 }
 
 // NewInventory installs in directory a hook that runs testbedPath.
 func NewInventory(directory, testbedPath string) (*Inventory, error) {
-	inventory := &Inventory{directory: directory, state: inventoryState{map[string]bool{}, map[string]bool{}, map[string]int{}}}
+	inventory := &Inventory{directory: directory}
 	link := filepath.Join(directory, executableLink)
 	err := errors.Join(
 		os.RemoveAll(link),
 		os.Symlink(testbedPath, link),
 		os.WriteFile(inventory.HookPath(), []byte(hookScript), 0o700),
-		inventory.saveState())
+		os.WriteFile(filepath.Join(directory, inventoryFile), nil, 0o600))
 	if err != nil {
 		return nil, fmt.Errorf("install the fence hook: %w", err)
 	}
@@ -65,32 +65,60 @@ func (i *Inventory) HookPath() string { return filepath.Join(i.directory, HookCo
 
 // AddHosts records that hosts exist, even if their names were destroyed before.
 func (i *Inventory) AddHosts(hosts ...topology.Host) error {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
+	var entries []inventoryEntry
 	for _, host := range hosts {
-		delete(i.state.DestroyedNames, host.Name)
-		i.state.MachineByName[host.Name] = host.Machine
+		entries = append(entries, inventoryEntry{Name: host.Name, Machine: host.Machine})
 	}
-	return i.saveState()
+	return i.appendEntries(entries...)
 }
 
 // MarkDestroyed makes the hook report the host called name, and identities.
 func (i *Inventory) MarkDestroyed(name string, identities ...string) error {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.state.DestroyedNames[name] = true
-	for _, identity := range identities {
-		i.state.DestroyedIDs[identity] = true
-	}
-	return i.saveState()
+	return i.appendEntries(inventoryEntry{Name: name, IsDestroyed: true, DestroyedIDs: identities})
 }
 
-func (i *Inventory) saveState() error {
-	encoded, err := json.Marshal(i.state)
+func (i *Inventory) appendEntries(entries ...inventoryEntry) error {
+	var lines bytes.Buffer
+	for _, entry := range entries {
+		if err := json.NewEncoder(&lines).Encode(entry); err != nil {
+			return err
+		}
+	}
+	return AppendToFile(filepath.Join(i.directory, inventoryFile), lines.Bytes())
+}
+
+// AppendToFile adds content to the file at path in one write.
+func AppendToFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(i.directory, inventoryFile), encoded, 0o600, renameio.WithTempDir(i.directory))
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
+
+func readInventory(path string) (entriesByName map[string]inventoryEntry, isIDDestroyed map[string]bool, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	entriesByName, isIDDestroyed = map[string]inventoryEntry{}, map[string]bool{}
+	decoder := jsonlines.NewDecoder(bytes.NewReader(content))
+	decoder.DiscardUnterminatedLine()
+	for {
+		var entry inventoryEntry
+		err := decoder.Decode(&entry)
+		if errors.Is(err, io.EOF) {
+			return entriesByName, isIDDestroyed, nil
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("decode %s line %d: %w", path, decoder.LineNumber(), err)
+		}
+		entriesByName[entry.Name] = entry
+		for _, identity := range entry.DestroyedIDs {
+			isIDDestroyed[identity] = true
+		}
+	}
 }
 
 // RunHook reads a daemon's query from input, and prints to output the ID of each unreachable
@@ -101,13 +129,9 @@ func RunHook(directory string, input io.Reader, output io.Writer) error {
 	if err := json.NewDecoder(input).Decode(&query); err != nil {
 		return fmt.Errorf("decode the list of hosts: %w", err)
 	}
-	encoded, err := os.ReadFile(filepath.Join(directory, inventoryFile))
+	entriesByName, isIDDestroyed, err := readInventory(filepath.Join(directory, inventoryFile))
 	if err != nil {
 		return err
-	}
-	var state inventoryState
-	if err := json.Unmarshal(encoded, &state); err != nil {
-		return fmt.Errorf("decode %s: %w", inventoryFile, err)
 	}
 	isMachineDestroyed, err := readDestroyedMachines(filepath.Join(directory, destroyedMachinesFile))
 	if err != nil {
@@ -119,8 +143,8 @@ func RunHook(directory string, input io.Reader, output io.Writer) error {
 		}
 	}
 	for _, host := range query.Hosts {
-		machine, isKnown := state.MachineByName[host.Name]
-		if state.DestroyedIDs[host.ID] || state.DestroyedNames[host.Name] || (isKnown && isMachineDestroyed[machine]) {
+		entry, isKnown := entriesByName[host.Name]
+		if isIDDestroyed[host.ID] || entry.IsDestroyed || (isKnown && isMachineDestroyed[entry.Machine]) {
 			if _, err := fmt.Fprintln(output, host.ID); err != nil {
 				return err
 			}

@@ -69,6 +69,8 @@ const (
 	Crash trace.Op = "crash"
 	// DiskProbe holds SyncTimes.
 	DiskProbe trace.Op = "disk_probe"
+	// MachineLoad holds the CPUTicks of the machine during its Duration.
+	MachineLoad trace.Op = "machine_load"
 	// Progress asserts that each request sent before At has an earlier record.
 	Progress trace.Op = "progress"
 	// Outage is a period in which a machine was frozen or without power.
@@ -89,6 +91,8 @@ type Run struct {
 	// IsPollingContinuously is set if digests were polled throughout the measured
 	// phase, and not only after each heal.
 	IsPollingContinuously bool `json:"polls_continuously,omitempty"`
+	// TimedOffsetStride, if above 1, divides the first offset of each record that was timed.
+	TimedOffsetStride uint32 `json:"timed_offset_stride,omitempty"`
 	// Origin is offset 0 on the wall clock. BootOrigin is the same instant on the
 	// monotonic clock of the boot BootID, which survives a jump of the wall clock.
 	Origin     time.Time     `json:"origin"`
@@ -102,6 +106,16 @@ type Usage struct {
 	ResidentBytes     int64        `json:"resident_bytes"`
 	PeakResidentBytes int64        `json:"peak_resident_bytes"`
 	CPUTime           Microseconds `json:"cpu_us"`
+}
+
+// CPUTicks are sums over the processors that the driver may use, in the unit of /proc/stat.
+type CPUTicks struct {
+	Total int64 `json:"total"`
+	// Idle includes waiting for a disk. Steal is the time that the hypervisor withheld.
+	Idle  int64 `json:"idle"`
+	Steal int64 `json:"steal"`
+	// Driver is the time of the testbed's own process.
+	Driver int64 `json:"driver"`
 }
 
 // Arrival describes one ring record, by its first offset and its version.
@@ -151,6 +165,7 @@ type Detail struct {
 	Arrivals    []Arrival             `json:"arrivals,omitempty"`
 	GrantCount  int64                 `json:"grant_count,omitempty"`
 	Usage       Usage                 `json:"usage,omitzero"`
+	CPUTicks    CPUTicks              `json:"cpu_ticks,omitzero"`
 	Allocations []localapi.Allocation `json:"allocations,omitempty"`
 	Ranges      []localapi.Range      `json:"ranges,omitempty"`
 	// RingHash is computed by the testbed from the ranges that the host returned.

@@ -1,5 +1,5 @@
 // Package network partitions the traffic between daemons silently, either with
-// nftables in a private network namespace or with a user-space TCP proxy.
+// nftables or with a user-space TCP proxy.
 package network
 
 import (
@@ -13,7 +13,7 @@ import (
 type Mode string
 
 const (
-	// ModeNftables drops packets in the kernel. It needs RunInNamespace.
+	// ModeNftables drops packets in the kernel. On one machine it needs RunInNamespace.
 	ModeNftables Mode = "nftables"
 	// ModeProxy relays every connection through this process.
 	ModeProxy Mode = "proxy"

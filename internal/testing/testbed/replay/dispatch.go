@@ -96,6 +96,9 @@ func (d *Driver) readEvents(emit func(scheduledEvent)) error {
 		if err != nil {
 			return err
 		}
+		if event.Op == trace.Destroy {
+			future.MarkDestroyed(event.Host)
+		}
 		scheduled = history.FromTraceTime(event.At)
 		if isLocal[event.Host] || !event.Op.IsRequest() {
 			emit(scheduledEvent{event, scheduled, isLocal[event.Host]})
@@ -182,6 +185,9 @@ func (t *hostTask) startTask() {
 
 // applyClusterChange applies the part of event that every machine performs.
 func (d *Driver) applyClusterChange(event scheduledEvent) error {
+	if event.Op == trace.Destroy {
+		d.cluster.Topology().MarkDestroyed(event.Host)
+	}
 	switch {
 	case event.Op.IsNetworkFault():
 		return d.applyNetworkFault(event)

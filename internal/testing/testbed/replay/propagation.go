@@ -17,6 +17,7 @@ import (
 const (
 	// ringChangeMessage is the message of the daemon's debug log line for a merge.
 	ringChangeMessage = "the ring changed"
+	recordsField      = `,"records":`
 	droppedLinesText  = "log lines because the log destination is too slow"
 	arrivalBatchSize  = 1000
 	// maxLogDelay bounds the age of the log lines that a killed daemon has not yet written.
@@ -61,12 +62,13 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 	var mutex sync.Mutex
 	var hosts []hostChanges
 	var untimedNames []string
+	stride := max(1, d.config.TimedOffsetStride)
 	d.forEachHost(func(host *hostDriver) {
 		uptimes := host.listUptimes()
 		if len(uptimes) == 0 {
 			return
 		}
-		changes, err := d.readRingChanges(host.daemon.Load().LogPath)
+		changes, err := d.readRingChanges(host.daemon.Load().LogPath, stride)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
@@ -77,7 +79,9 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 		hosts = append(hosts, hostChanges{changes, uptimes})
 	})
 	measureFrom := history.FromTraceTime(d.header.MeasureFrom)
-	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.getElapsed()), func(arrival history.Arrival) bool { return arrival.First < measureFrom || arrival.First > end })
+	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.getElapsed()), func(arrival history.Arrival) bool {
+		return arrival.First < measureFrom || arrival.First > end || arrival.Offset%stride != 0
+	})
 	for batch := range slices.Chunk(arrivals, arrivalBatchSize) {
 		d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.getElapsed(), Detail: &history.Detail{Arrivals: batch}})
 	}
@@ -121,7 +125,8 @@ func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arriv
 }
 
 // readRingChanges parses a daemon's JSON log. Its times are on the wall clock.
-func (d *Driver) readRingChanges(logPath string) (changes []ringChange, err error) {
+// It omits the changes that contain no multiple of stride.
+func (d *Driver) readRingChanges(logPath string, stride uint32) (changes []ringChange, err error) {
 	log, err := os.ReadFile(logPath)
 	if err != nil {
 		return nil, err
@@ -131,17 +136,42 @@ func (d *Driver) readRingChanges(logPath string) (changes []ringChange, err erro
 	}
 	origin := time.Now().Add(-d.clock.getElapsed().Duration())
 	for line := range bytes.Lines(log) {
-		var entry struct {
-			Time time.Time `json:"time"`
-			// Each of Records is the first offset, the end offset, the generation and the counter.
-			Records [][4]uint32 `json:"records"`
-		}
-		if !bytes.Contains(line, []byte(ringChangeMessage)) || json.Unmarshal(line, &entry) != nil {
+		header, list, isFound := bytes.Cut(line, []byte(recordsField))
+		if !isFound || !bytes.Contains(header, []byte(ringChangeMessage)) || !bytes.HasSuffix(list, []byte("}\n")) {
 			continue
 		}
-		for _, record := range entry.Records {
-			changes = append(changes, ringChange{history.ToMicroseconds(entry.Time.Sub(origin)), record[0], record[1], uint64(record[2])<<32 | uint64(record[3])})
+		var entry struct {
+			Time time.Time `json:"time"`
+		}
+		if json.Unmarshal(slices.Concat(header, []byte("}")), &entry) == nil {
+			changes = appendRingChanges(changes, list, history.ToMicroseconds(entry.Time.Sub(origin)), stride)
 		}
 	}
 	return changes, nil
+}
+
+// appendRingChanges parses list, in which each record is "[FIRST,END,GENERATION,COUNTER]". A machine's
+// logs hold up to 100 million records, for which encoding/json would need minutes.
+func appendRingChanges(changes []ringChange, list []byte, at history.Microseconds, stride uint32) []ringChange {
+	var fields [4]uint64
+	fieldIndex := 0
+	for _, character := range list {
+		switch {
+		case character == '[':
+			fields, fieldIndex = [4]uint64{}, 0
+		case character == ',':
+			fieldIndex = min(fieldIndex+1, len(fields)-1)
+		case '0' <= character && character <= '9':
+			fields[fieldIndex] = 10*fields[fieldIndex] + uint64(character-'0')
+		case character == ']' && fieldIndex == 0:
+			return changes
+		case character == ']':
+			firstMultiple := (fields[0] + uint64(stride) - 1) / uint64(stride) * uint64(stride)
+			if firstMultiple < fields[1] {
+				changes = append(changes, ringChange{at, uint32(fields[0]), uint32(fields[1]), fields[2]<<32 | fields[3]})
+			}
+			fieldIndex = 0
+		}
+	}
+	return changes
 }

@@ -32,3 +32,10 @@ func TestHostIsTimedOnlyWhileItRuns(t *testing.T) {
 		{Offset: 1, Version: 1, First: 12 * second, Last: 12 * second},
 	}, listArrivals([]hostChanges{steady, destroyed}, 99*second))
 }
+
+func TestStrideKeepsTheChangesThatContainOneOfItsMultiples(t *testing.T) {
+	list := []byte(`[[0,3,1,2],[3,7,1,3],[5,8,4000000000,10],[14,15,0,0]],"other":[[7,8,1,1]]}`)
+	all := []ringChange{{9, 0, 3, 1<<32 | 2}, {9, 3, 7, 1<<32 | 3}, {9, 5, 8, 4000000000<<32 | 10}, {9, 14, 15, 0}}
+	require.Equal(t, all, appendRingChanges(nil, list, 9, 1))
+	require.Equal(t, []ringChange{all[0], all[2], all[3]}, appendRingChanges(nil, list, 9, 7))
+}

@@ -10,7 +10,12 @@ import (
 	"ringlet/internal/testing/testbed/topology"
 )
 
-const reclaimPollInterval = 500 * time.Millisecond
+const (
+	reclaimPollInterval = 500 * time.Millisecond
+	// Above maxRingPolledMemberCount, reading a ring would set the daemon's peak memory. The member
+	// table then times a reclaim alone, and the checker verifies it in the final ring.
+	maxRingPolledMemberCount = 5000
+)
 
 // destroyedHost is a host whose space has not yet been seen to return.
 type destroyedHost struct {
@@ -28,7 +33,7 @@ func (d *Driver) awaitReclaim(location topology.Host, identities []string) {
 // awaitRemoteReclaim makes the first machine of a site time the reclaim of the site's
 // other hosts, since a machine whose hosts are all destroyed has none to ask.
 func (d *Driver) awaitRemoteReclaim(name string) {
-	if member, isKnown := d.siteMembers.Load(name); isKnown && d.isFirstMachineOfSite() {
+	if member, isKnown := d.siteMembers.Load(name); isKnown && d.getMachineIndexInSite() == 0 {
 		known := member.(localapi.Member)
 		d.awaitReclaim(topology.Host{Name: name, Site: known.Site}, []string{known.ID})
 	}
@@ -71,10 +76,15 @@ func (d *Driver) recordReclaims(observer *cluster.Host, candidates []*destroyedH
 	if len(candidates) == 0 {
 		return
 	}
-	ring, _ := observer.GetRing()
+	var ring []localapi.Range
+	if len(members) <= maxRingPolledMemberCount {
+		if ring, _ = observer.GetRing(); len(ring) == 0 {
+			return
+		}
+	}
 	at := d.clock.getElapsed()
 	for _, destroyed := range candidates {
-		if len(ring) == 0 || slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(destroyed.identities, owned.Owner) }) {
+		if slices.ContainsFunc(ring, func(owned localapi.Range) bool { return slices.Contains(destroyed.identities, owned.Owner) }) {
 			continue
 		}
 		d.writer.Append(history.Record{Op: history.Reclaimed, Host: destroyed.Name, At: at})
@@ -84,10 +94,13 @@ func (d *Driver) recordReclaims(observer *cluster.Host, candidates []*destroyedH
 	}
 }
 
-// findServingHost returns a local host that serves, of site if possible, or nil.
+// findServingHost returns a local host that serves, of site if possible, or nil. It begins in
+// the middle of the list, because the first hosts are seeds and the last may have just joined.
 func (d *Driver) findServingHost(site string) *cluster.Host {
+	hosts := d.listHosts()
+	hosts = slices.Concat(hosts[len(hosts)/2:], hosts[:len(hosts)/2])
 	for _, isAnySiteAccepted := range []bool{false, true} {
-		for _, host := range d.listHosts() {
+		for _, host := range hosts {
 			if host.getState() != running {
 				continue
 			}

@@ -43,6 +43,8 @@ type Config struct {
 	SettleTimeout time.Duration
 	// TimesRecords records when each ring record reached the local hosts.
 	TimesRecords bool
+	// TimedOffsetStride, if above 1, limits that to the records whose first offset is a multiple of it.
+	TimedOffsetStride uint32
 	// Logf reports progress, and LogFault each fault. Both are required.
 	Logf     func(format string, arguments ...any)
 	LogFault func(history.Record)
@@ -229,6 +231,7 @@ func (d *Driver) startCluster() error {
 		MachineIndex: d.config.Cluster.MachineIndex,
 		MachineCount: max(1, len(d.config.Cluster.Machines)),
 
+		TimedOffsetStride:     d.config.TimedOffsetStride,
 		IsPollingContinuously: d.hasExternalPartitions(),
 	}
 	if err := d.clock.saveOrigin(run); err != nil {
@@ -268,6 +271,7 @@ func (d *Driver) selectLocalHeader() trace.Header {
 func (d *Driver) startObservers() {
 	d.observers.Go(d.sampleHosts)
 	d.observers.Go(d.probeDisk)
+	d.observers.Go(d.sampleMachineLoad)
 	d.observers.Go(func() {
 		// Counting ticks excludes the time in which this process was frozen.
 		for sleepFor(d.ctx, time.Second) {

@@ -2,10 +2,8 @@ package replay
 
 import (
 	"context"
-	"slices"
 
 	"ringlet/internal/testing/testbed/history"
-	"ringlet/internal/testing/testbed/topology"
 	"ringlet/internal/testing/testbed/trace"
 )
 
@@ -76,15 +74,19 @@ func (d *Driver) selectRangeBudget() int {
 	if !d.config.Cluster.IsMultiMachine() {
 		return maxRecordedRangeCount
 	}
-	if d.isFirstMachineOfSite() {
+	if d.getMachineIndexInSite() == 0 {
 		return 1
 	}
 	return 0
 }
 
-// isFirstMachineOfSite requires a multi-machine run.
-func (d *Driver) isFirstMachineOfSite() bool {
+// getMachineIndexInSite requires a multi-machine run.
+func (d *Driver) getMachineIndexInSite() (index int) {
 	config := d.config.Cluster
-	site := config.Machines[config.MachineIndex].Site
-	return slices.IndexFunc(config.Machines, func(machine topology.Machine) bool { return machine.Site == site }) == config.MachineIndex
+	for _, machine := range config.Machines[:config.MachineIndex] {
+		if machine.Site == config.Machines[config.MachineIndex].Site {
+			index++
+		}
+	}
+	return index
 }

@@ -6,6 +6,16 @@ import (
 	"ringlet/internal/testing/testbed/history"
 )
 
+// voterObserverCount machines of each site read its voters. Each reading lists the whole fleet.
+const voterObserverCount = 3
+
+// isVoterObserver reports whether this machine reads the voters of site.
+func (d *Driver) isVoterObserver(site string) bool {
+	config := d.config.Cluster
+	return !config.IsMultiMachine() || config.Machines[config.MachineIndex].Site != site ||
+		d.getMachineIndexInSite() < voterObserverCount
+}
+
 // watchVoters records each change of the local sites' voters. It asks their hosts in turn.
 func (d *Driver) watchVoters() {
 	votersBySite := map[string][]string{}
@@ -18,6 +28,9 @@ func (d *Driver) watchVoters() {
 			}
 		}
 		for site, hosts := range hostsBySite {
+			if !d.isVoterObserver(site) {
+				continue
+			}
 			if voters := hosts[pollIndex%len(hosts)].readVoters(); len(voters) > 0 && !slices.Equal(voters, votersBySite[site]) {
 				votersBySite[site] = voters
 				d.writer.Append(history.Record{Op: history.Voters, At: d.clock.getElapsed(), Detail: &history.Detail{Site: site, Hosts: voters}})

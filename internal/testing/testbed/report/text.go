@@ -39,6 +39,9 @@ func FormatText(result *checker.Report) string {
 	if result.MachineCount > 1 {
 		b.addRow("clock skew allowance", "%v", result.ClockSkew)
 	}
+	if result.TimedOffsetStride > 1 {
+		b.addRow("timed ring records", "1 in %d", result.TimedOffsetStride)
+	}
 	b.addLatency(result.Latency)
 	b.addRefusals(result.Refusals)
 	b.addSupply(result.Supply)
@@ -50,6 +53,7 @@ func FormatText(result *checker.Report) string {
 	b.addResources(result.Resources)
 	b.addDistribution("load of a depot's link, %", result.Depots.LinkLoadPercent)
 	b.addDistribution("links of a depot's host", result.Depots.LinksPerHost)
+	b.addMachines(result.Machines)
 	b.addVerdicts(result)
 	return string(b.text)
 }
@@ -74,6 +78,9 @@ func (b *textBuilder) addLatency(latency checker.LatencyReport) {
 	b.addStarts("measured phase", latency.Overall)
 	if latency.WorstWindow.LateCount > 0 {
 		b.addStarts(fmt.Sprintf("worst window, from %.1f s", latency.WorstWindow.From.Seconds()), latency.WorstWindow)
+	}
+	if window := latency.MostStarvedWindow; window.StarvedCount > 0 {
+		b.addStarts(fmt.Sprintf("most starved, from %.1f s", window.From.Seconds()), window)
 	}
 	if latency.WithoutFault.StartCount < latency.Overall.StartCount {
 		b.addStarts("on hosts without a fault", latency.WithoutFault)
@@ -110,7 +117,8 @@ func (b *textBuilder) addSupply(supply checker.SupplyReport) {
 			band.StartCount, 100*band.StarvedShare, band.FailedCount)
 	}
 	b.addRow("grants", "%d, each for %.2f requests and %.2f dials", supply.GrantCount, supply.RequestsPerGrant, supply.DialsPerGrant)
-	b.addRow("reused within the delay", "%d addresses, %.2f%% of the starts; %d within 10 s", supply.EarlyReuseCount, 100*supply.EarlyReuseShare, supply.SoonReuseCount)
+	b.addRow("reused within the delay", "%d addresses, %.2f%% of the starts; %.2f%% within 10 s",
+		supply.EarlyReuseCount, 100*supply.EarlyReuseShare, 100*supply.SoonReuseShare)
 	b.addDistribution("CIDRs per host, at the end", supply.CIDRsPerHost)
 }
 
@@ -138,6 +146,9 @@ func (b *textBuilder) addLifecycle(result *checker.Report) {
 	b.addDistribution("reboot to serving, ms", lifecycle.RebootMilliseconds)
 	b.addDistribution("join to serving, ms", lifecycle.JoinMilliseconds)
 	b.addDistribution("join to first address, ms", lifecycle.FirstAddressMilliseconds)
+	if lifecycle.UnservedJoinerCount > 0 {
+		b.addRow("  joiners without any", "%d", lifecycle.UnservedJoinerCount)
+	}
 	b.addDistribution("leave, ms", lifecycle.LeaveMilliseconds)
 	b.addDistribution("destroy to reclaim, ms", lifecycle.ReclaimMilliseconds)
 	b.addDistribution("record to last host, ms", result.PropagationMilliseconds)
@@ -165,6 +176,16 @@ func (b *textBuilder) addResources(resources checker.ResourceReport) {
 	b.addDistribution("resident per daemon, MB", resources.ResidentMegabytes)
 	b.addDistribution("  at its peak, MB", resources.PeakMegabytes)
 	b.addDistribution("CPU per daemon, % of a core", resources.CPUPercent)
+}
+
+func (b *textBuilder) addMachines(machines checker.MachineReport) {
+	b.addLine("\nMachines in the measured phase")
+	b.addDistribution("hosts", machines.HostCounts)
+	b.addDistribution("idle, %", machines.IdlePercent)
+	b.addDistribution("steal, %", machines.StealPercent)
+	b.addDistribution("driver, %", machines.DriverPercent)
+	b.addDistribution("not idle in the worst 5 s, %", machines.PeakBusyPercent)
+	b.addRow("outages", "%d", machines.OutageCount)
 }
 
 func (b *textBuilder) addVerdicts(result *checker.Report) {

@@ -16,6 +16,9 @@ import (
 // seedsPerSite lets a joiner reach its own site even if some seeds are down.
 const seedsPerSite = 3
 
+// MaxMachineHostCount limits the hosts of one machine of a multi-machine run.
+const MaxMachineHostCount = 2000
+
 // Machine is one computer of a multi-machine run.
 type Machine struct {
 	Address netip.Addr
@@ -30,6 +33,7 @@ type Layout struct {
 	// address in 127.LoopbackOctet.0.0/16. Otherwise the hosts of a machine
 	// share its address and each uses two consecutive ports.
 	Machines      []Machine
+	LocalMachine  int
 	LoopbackOctet byte
 	BasePort      uint16
 	// DedicatedHosts each get a dedicated machine of their site, while one is empty.
@@ -61,6 +65,8 @@ type Topology struct {
 	indexByAddress map[netip.Addr]int
 	hasDeparted    map[string]bool
 	slotCounts     []int // hosts ever assigned, per machine
+	// destroyedNames holds, per machine, the hosts that were ever destroyed.
+	destroyedNames map[int]map[string]bool
 }
 
 // New returns an empty Topology.
@@ -71,11 +77,33 @@ func New(layout Layout) *Topology {
 		indexByAddress: map[netip.Addr]int{},
 		hasDeparted:    map[string]bool{},
 		slotCounts:     make([]int, len(layout.Machines)),
+		destroyedNames: map[int]map[string]bool{},
 	}
 }
 
 // Depots returns those of the layout.
 func (t *Topology) Depots() trace.Depots { return t.layout.Depots }
+
+// GetLocalMachine returns the index of the machine that this process runs on.
+func (t *Topology) GetLocalMachine() (machineIndex int, isMultiMachine bool) {
+	return t.layout.LocalMachine, len(t.layout.Machines) > 0
+}
+
+// ListMachineEndpoints returns, by machine index, the host whose group a partition applies to
+// the whole machine: its first, or a nameless one of its site. Each listens on the base port.
+func (t *Topology) ListMachineEndpoints() []Host {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	hosts := make([]Host, len(t.layout.Machines))
+	for machineIndex, machine := range t.layout.Machines {
+		listen := netip.AddrPortFrom(machine.Address, t.layout.BasePort)
+		hosts[machineIndex] = Host{Site: machine.Site, Machine: machineIndex, Listen: listen}
+		if hostIndex, exists := t.indexByAddress[machine.Address]; exists {
+			hosts[machineIndex] = t.hosts[hostIndex]
+		}
+	}
+	return hosts
+}
 
 // AddHost assigns a location to a host. A name that was used before keeps its
 // location, like a machine that is reinstalled.
@@ -94,6 +122,9 @@ func (t *Topology) AddHost(name, site string) (Host, error) {
 		host.Machine = t.selectMachine(name, site)
 		address = t.layout.Machines[host.Machine].Address
 		port += 2 * t.slotCounts[host.Machine]
+		if t.slotCounts[host.Machine] == MaxMachineHostCount {
+			return Host{}, fmt.Errorf("host %q exceeds the limit of %d hosts on one machine", name, MaxMachineHostCount)
+		}
 		t.slotCounts[host.Machine]++
 	}
 	if port >= math.MaxUint16 {
@@ -114,6 +145,7 @@ func (t *Topology) AddHost(name, site string) (Host, error) {
 
 // selectMachine returns a dedicated machine if the host gets one. Otherwise it
 // returns the least loaded shared machine of site, or of all sites if site has none.
+// A machine whose hosts were all destroyed comes last, because a partition may still isolate it.
 func (t *Topology) selectMachine(name, site string) int {
 	hasSite := slices.ContainsFunc(t.layout.Machines, func(machine Machine) bool { return machine.Site == site && !machine.IsDedicated })
 	isDedicated := slices.Contains(t.layout.DedicatedHosts, name)
@@ -123,11 +155,35 @@ func (t *Topology) selectMachine(name, site string) int {
 			if isDedicated && machine.Site == site && t.slotCounts[index] == 0 {
 				return index
 			}
-		} else if (machine.Site == site || !hasSite) && (best < 0 || t.slotCounts[index] < t.slotCounts[best]) {
+		} else if (machine.Site == site || !hasSite) && (best < 0 || t.computeLoad(index) < t.computeLoad(best)) {
 			best = index
 		}
 	}
 	return best
+}
+
+func (t *Topology) computeLoad(machineIndex int) int {
+	slotCount := t.slotCounts[machineIndex]
+	if slotCount > 0 && len(t.destroyedNames[machineIndex]) == slotCount {
+		return slotCount + MaxMachineHostCount
+	}
+	return slotCount
+}
+
+// MarkDestroyed affects the machines of later hosts, so every driver must call it and AddHost
+// in the order of the trace.
+func (t *Topology) MarkDestroyed(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, exists := t.indexByName[name]
+	if !exists {
+		return
+	}
+	machineIndex := t.hosts[index].Machine
+	if t.destroyedNames[machineIndex] == nil {
+		t.destroyedNames[machineIndex] = map[string]bool{}
+	}
+	t.destroyedNames[machineIndex][name] = true
 }
 
 // MarkDeparted excludes the named host from later seed lists.
@@ -142,18 +198,6 @@ func (t *Topology) Hosts() []Host {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return slices.Clone(t.hosts)
-}
-
-// ListRemainingNames returns the names of the hosts that have not departed.
-func (t *Topology) ListRemainingNames() (names []string) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for _, host := range t.hosts {
-		if !t.hasDeparted[host.Name] {
-			names = append(names, host.Name)
-		}
-	}
-	return names
 }
 
 // FindByAddress returns the first host that was assigned address.

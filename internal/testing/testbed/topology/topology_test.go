@@ -39,3 +39,17 @@ func TestDedicatedMachineRunsOneDedicatedHostOfItsSite(t *testing.T) {
 	}
 	require.Equal(t, []int{1, 2, 0, 1}, machines)
 }
+
+func TestJoinerAvoidsAMachineWhoseHostsWereAllDestroyed(t *testing.T) {
+	hosts := New(Layout{Machines: []Machine{{Site: "a"}, {Site: "a"}}})
+	addHost := func(name string) (machineIndex int) {
+		host, err := hosts.AddHost(name, "a")
+		require.NoError(t, err)
+		return host.Machine
+	}
+	require.Equal(t, []int{0, 1, 0, 1}, []int{addHost("a-1"), addHost("a-2"), addHost("a-3"), addHost("a-4")})
+	for _, name := range []string{"a-1", "a-3", "a-2"} {
+		hosts.MarkDestroyed(name)
+	}
+	require.Equal(t, []int{1, 1}, []int{addHost("a-5"), addHost("a-6")})
+}
