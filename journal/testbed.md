@@ -78,3 +78,25 @@ That run also failed the final convergence verdict: hosts were still returning f
 | Before, 2,000 | 116,176 | failed | 5.9 | 28.3 / 30.0 | 99 / 249 |
 | After, with 30 returns a second instead of 80, 40,000 | 112,598 | passed | 6.9 | 28.1 / 32.0 | 542 / 730 |
 | The same again | 115,094 | passed | 6.5 | 27.8 / 28.9 | 418 / 573 |
+
+## 17,600 hosts on 140 machines
+
+**The question for these machines:** does the design that passes with 1,800 daemons on 32 cores keep its promises and its cost per host with 16,000 founders and 1,600 joiners? One machine has neither the memory nor the cores for them. For 36 machines, the question is how many starts starve in `mass-failure` with round trips of 30 to 80 ms and spare cores. 125 machines of 8 cores would run 17.6 daemons per core after the joins. With 140, the fullest runs 128 daemons.
+
+Reading the testbed with that size in mind found these faults. Only the checker's time and the trace's were measured before the change.
+
+| Fault | Change |
+|---|---|
+| Every join and destruction rewrote two files with all hosts, on every machine, in the queue that also applies partitions | Both files are append-only. |
+| Every machine listed all members every 2 s: 4 MB and about 60 ms of a daemon's CPU time | Three machines of each site do. |
+| Joiners went to the machines that the mass failure had destroyed, which a partition still isolated | They avoid those. |
+| Partitions on several machines needed the proxy, which relays every byte through the driver | Each machine's nftables drops the packets. |
+| Each shard lists every timed record, so the shards grow with machines times records | `--time-every`. Sampling hosts was rejected: one host that misses a heal is the likely fault, and records travel in batches. |
+| "Starved in the worst window" was read from the window with the most late starts, which may be another | The report gives both windows. |
+| The search for a donor ran once per refusing host, and its quorum test once per candidate | Both run once per site and partition group, and the recipient's site is searched first. |
+
+A synthetic history of `zones-faults` had 1.7 million requests, 950,000 samples, 33,000 refusals and no voter records, which is the search's worst case. The checker was stopped after 7 minutes of CPU time. It now takes 32 s and 1.8 GB. Such a shard compresses to 0.56 MB, or 1.2 MB with a final ring of 131,000 ranges; it lacks the daemons' counters.
+
+The generator's 39 s were left alone: the trace is generated once and copied.
+
+Depots still need one machine. The proxy identifies a caller by its address, and the hosts of a machine share one.

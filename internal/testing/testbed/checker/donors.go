@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 
 	"ringlet/internal/testing/testbed/history"
@@ -32,15 +33,33 @@ type requestTimes struct{ sent, done []history.Microseconds }
 
 // donorFinder finds the proof that a refusal was needless.
 type donorFinder struct {
-	run            *run
-	timesByKind    map[requestKind]requestTimes
-	donorsByBucket map[poolBucket][]donor
-	results        map[donorQuery]donor
+	run         *run
+	timesByKind map[requestKind]requestTimes
+	results     map[donorQuery]donor
 }
 
+// donorQuery covers all recipients of one site that the partitions treat alike.
 type donorQuery struct {
-	recipient *host
+	location
 	poolBucket
+}
+
+// location determines whom a host reaches during a window.
+type location struct {
+	site string
+	// groups lists the host's group in each partition of the window.
+	groups string
+}
+
+func (r *run) getLocation(h *host, window Interval) location {
+	var groups []byte
+	for index := range r.partitions {
+		if partition := &r.partitions[index]; partition.overlapsInterval(window) {
+			group, isListed := partition.FindGroup(h.Host)
+			groups = fmt.Append(groups, group, isListed, ";")
+		}
+	}
+	return location{h.Site, string(groups)}
 }
 
 type poolBucket struct {
@@ -49,42 +68,46 @@ type poolBucket struct {
 }
 
 func newDonorFinder(r *run) *donorFinder {
-	return &donorFinder{r, map[requestKind]requestTimes{}, map[poolBucket][]donor{}, map[donorQuery]donor{}}
+	return &donorFinder{r, map[requestKind]requestTimes{}, map[donorQuery]donor{}}
 }
 
 // findDonor returns a host that recipient could reach, and that had free space in pool,
 // throughout needlessWindow before refusedAt. It prefers one that could grant.
 func (f *donorFinder) findDonor(recipient *host, pool string, refusedAt history.Microseconds) donor {
-	query := donorQuery{recipient, poolBucket{pool, refusedAt - refusedAt%donorBucket}}
+	bucket := refusedAt - refusedAt%donorBucket
+	window := Interval{bucket - needlessWindow - f.run.skew, bucket + donorBucket + f.run.skew}
+	if !recipient.wasServing(window) {
+		return donor{}
+	}
+	query := donorQuery{f.run.getLocation(recipient, window), poolBucket{pool, bucket}}
 	best, isCached := f.results[query]
-	window := Interval{query.bucket - needlessWindow - f.run.skew, query.bucket + donorBucket + f.run.skew}
-	if isCached || !recipient.wasServing(window) {
-		return best
+	if !isCached {
+		best = f.searchHosts(recipient, pool, window)
+		f.results[query] = best
 	}
-	for _, candidate := range f.listDonors(query.poolBucket, window) {
-		if !f.run.wereConnected(recipient, candidate.host, window) {
-			continue
-		}
-		best = candidate
-		if best.canGrant = candidate.host.Site == recipient.Site || f.run.hadQuorum(candidate.host, window); best.canGrant {
-			break
-		}
-	}
-	f.results[query] = best
 	return best
 }
 
-func (f *donorFinder) listDonors(bucket poolBucket, window Interval) []donor {
-	donors, isCached := f.donorsByBucket[bucket]
-	if !isCached {
+// searchHosts tries the site of recipient first, whose hosts need no quorum to grant.
+func (f *donorFinder) searchHosts(recipient *host, pool string, window Interval) (best donor) {
+	lacksQuorum := map[location]bool{}
+	for _, isSameSite := range []bool{true, false} {
 		for _, h := range f.run.hosts {
-			if freeCount := f.boundFreeCount(h, bucket.pool, window); freeCount > 0 {
-				donors = append(donors, donor{host: h, freeCount: freeCount})
+			if (h.Site == recipient.Site) != isSameSite {
+				continue
 			}
+			freeCount := f.boundFreeCount(h, pool, window)
+			if freeCount <= 0 || !f.run.wereConnected(recipient, h, window) {
+				continue
+			}
+			key := f.run.getLocation(h, window)
+			if isSameSite || (!lacksQuorum[key] && f.run.hadQuorum(h, window)) {
+				return donor{h, freeCount, true}
+			}
+			best, lacksQuorum[key] = donor{h, freeCount, false}, true
 		}
-		f.donorsByBucket[bucket] = donors
 	}
-	return donors
+	return best
 }
 
 // boundFreeCount returns a lower bound on the free count of h throughout
