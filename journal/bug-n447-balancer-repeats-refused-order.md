@@ -8,4 +8,4 @@
 
 **Fix.** After four orders without a grant, a balancer excludes the source until its next report. The totals can still be wrong. Orders for waiting requests do not use this limit.
 
-**Test.** `TestBalancerStopsRepeatingARefusedOrder` replays the three seeds. A protocol change can alter what they do, so a scripted test would be better.
+**Test.** `TestBalancerStopsRepeatingARefusedOrder` delivers late copies of a site's reports, as in the first seed. All four of its runs fail without the limit. It replaces the replay of the three seeds, so the spoke's case, which the same limit ends, has no test of its own.

@@ -85,11 +85,11 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | Weakened, and restored: retirement is an expected failure again. |
 | `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | Weakened, and restored. With a new machine ID the original order passes. With the same one, 1 of its seeds fails by design: the seed joins before the report, and the hook is not asked about a shared ID. That case asserts the shared ID, and that `reclaim --destroyed` returns the space. |
 | `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | **Weakened.** Apply 1 minute to everything but the rewrites. |
-| `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Weakened.** Limit those separately. |
-| `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Weakened:** another fault. Run both. |
-| `TestIdleRingShrinksAndComesToRest` | Its 10 seeds each have the limit, but the search of 200 for K29 is gone, while the manual still lists K29. | Stricter on 10 seeds, **weakened** beyond. Assert 200, or restore the expected failure. |
-| `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Weakened.** Run both cases. |
-| `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Weakened,** slightly. Count only the claim's relays instead. |
+| `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Restored.** The coordinator's dials have their own limit of one per host. It makes 25, for two rounds. |
+| `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Restored.** It runs with both faults, under the same limits. With slow disks the donor keeps its first relay, so only one becomes slow. |
+| `TestIdleRingShrinksAndComesToRest` | Its 10 seeds each have the limit, but the search of 200 for K29 is gone, while the manual still lists K29. | **Restored.** The 10 seeds keep their limits, and the search of 200 is again an expected failure. |
+| `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Restored.** It runs both cases. The original one failed, and needed [two fixes](bug-n448-stale-source.md#with-all-reports-lost). |
+| `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Restored.** It drops nothing, and counts the relays of a requester that coordinates no round. |
 | `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Stricter in the steady state, **weakened** at the start. Keep 50 for those 2 s. |
 | `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | **Weakened,** slightly. Require that counter again. |
 | `TestLoadedFleetConvergesSoonAfterAnyHeal` † | 1 s became 3.5 s. | Weaker by design. Needs faster waves after a heal. |

@@ -124,18 +124,14 @@ func TestClaimIsRelayedOnceAndNeverToASlowOwner(t *testing.T) {
 	}{"dead": {(*simulator.Host).Crash, 1}, "paused": {(*simulator.Host).Pause, 0}} {
 		t.Run(name, func(t *testing.T) {
 			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
-			owner, requester := cluster.Hosts[0], cluster.Hosts[1]
+			// The first voter coordinates the rounds, which use relays too.
+			voters := cluster.Hosts[0].Node.Replica.Epochs()[0].Voters
+			owner, requester := cluster.FindHost(voters[1].Node), cluster.FindHost(voters[2].Node)
 			offset := refilltest.FindLowestFree(owner)
-			// A round would use relays too.
-			cluster.InterceptMessage = func(message *simulator.Message) {
-				if message.Type != "notice" {
-					message.Deliver()
-				}
-			}
 			test.stop(owner)
 			exhaustFloodBudget(t, cluster, requester)
 			require.Error(t, requester.Claim(offset).Wait().Err)
-			require.Equal(t, test.expectedCount, cluster.SumCounters()["overlay.messages_through_relay"])
+			require.Equal(t, test.expectedCount, requester.Counters["overlay.messages_through_relay"])
 		})
 	}
 }
@@ -147,4 +143,14 @@ func TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	exhaustFloodBudget(t, cluster, requesters[0])
 	knownbug.ExpectFailure(t, "N284", requesters[0].Claim(refilltest.FindLowestFree(owners[0])).Wait().Err, "has not granted it")
+}
+
+func TestClaimFromAnotherSiteWaitsForNoOtherExport(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/22", InterSiteDelay: 250 * time.Microsecond}, 3, 3)
+	cluster.RunFor(refilltest.SettleTime)
+	for _, owner := range sites[0] {
+		call := sites[1][0].Claim(refilltest.FindLowestFree(owner)).Wait()
+		require.NoError(t, call.Err)
+		require.Less(t, call.Latency, 10*time.Millisecond)
+	}
 }

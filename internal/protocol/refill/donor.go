@@ -115,7 +115,8 @@ func (d *donor) buildOffer(received order) inventory {
 	return current
 }
 
-// answerProbe answers a flooded probe only if the host is sampled, and has addresses that matchmaking would have taken.
+// answerProbe answers a flooded probe only if the host is sampled, and has addresses that matchmaking has not
+// brought to the prober: it has had minOfferAge for that, or the totals show no path to the prober's domain.
 func (d *donor) answerProbe(probe order, reply func(result)) {
 	self := d.host.Member.Self()
 	if self.IsZero() || d.host.Random.Uint32N(max(probe.SamplingPeriod, 1)) > 0 {
@@ -123,7 +124,8 @@ func (d *donor) answerProbe(probe order, reply func(result)) {
 	}
 	offer := d.buildOffer(probe)
 	if probe.SamplingPeriod > 0 {
-		isOverlooked := offer.AvailableCount > 0 && (len(probe.Spans) > 0 || d.host.Now()-d.availableSince >= minOfferAge)
+		isMatchable := len(probe.Spans) == 0 && d.demand.sites.findInventory(probe.Recipient.ID.Domain).HostCount > 0
+		isOverlooked := offer.AvailableCount > 0 && (!isMatchable || d.host.Now()-d.availableSince >= minOfferAge)
 		if !isOverlooked && (!probe.IsLastResort || offer.LastResortCount == 0) {
 			return
 		}

@@ -2,13 +2,16 @@ package refill_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -23,9 +26,8 @@ func releaseUnreported(cluster *simulator.Cluster, donor *simulator.Host) {
 	cluster.InterceptMessage = nil
 }
 
-// No site has a third matchmaker, which N448 requires.
 func TestAddressOfALostReportIsFoundInAnotherSite(t *testing.T) {
-	for _, siteSizes := range [][]int{{4, 1}, {4, 2}, {4, 1, 1}, {1, 1, 1}} {
+	for _, siteSizes := range [][]int{{4, 1}, {4, 2}, {4, 1, 1}, {1, 1, 1}, {5, 2}, {10, 2}} {
 		for recipientIndex := range siteSizes[0] {
 			t.Run(fmt.Sprint(siteSizes, recipientIndex), func(t *testing.T) {
 				runOnFullClusters(t, "10.32.0.0/26", siteSizes, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
@@ -38,12 +40,118 @@ func TestAddressOfALostReportIsFoundInAnotherSite(t *testing.T) {
 }
 
 func TestStaleSourceDoesNotPreventTheRepairOfALostReport(t *testing.T) {
-	var violation error
-	for seed := uint64(0); seed < 64 && violation == nil; seed++ {
-		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/26"}, 5, 2)
+	runOnSeeds(t, 64, "10.32.0.0/26", []int{5, 2}, func(t *testing.T, cluster *simulator.Cluster) {
 		fillEvenly(t, cluster)
-		releaseUnreported(cluster, sites[1][0])
-		violation = sites[0][4].AllocateNext().Wait().Err
+		releaseUnreported(cluster, cluster.Hosts[5])
+		require.NoError(t, cluster.Hosts[4].AllocateNext().Wait().Err)
+	})
+}
+
+// The other groups count the recipient's pinned address, and refuse each order for it.
+func TestOwnPinnedAddressDoesNotPreventTheRepairOfALostReport(t *testing.T) {
+	for recipientIndex := range 5 {
+		t.Run(fmt.Sprint(recipientIndex), func(t *testing.T) {
+			runOnFullClusters(t, "10.32.0.0/26", []int{5, 2}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
+				recipient := sites[0][recipientIndex]
+				releaseStaticAddresses(recipient, 1)
+				releaseUnreported(cluster, sites[1][0])
+				require.Equal(t, 2, recipient.AllocateMany(2))
+			})
+		})
 	}
-	knownbug.ExpectFailure(t, "N448", violation, "no reachable host has granted one")
+}
+
+// While its matchmakers are cut off, host reports to others. They miss its withdrawal after the heal.
+func TestMatchmakerForgetsAHostWhoseWithdrawalWasLost(t *testing.T) {
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/24", 12)
+	countSenders := func(host *simulator.Host) int {
+		senders := map[*simulator.Host]bool{}
+		// Each change of the site's free count makes every matchmaker send totals.
+		for range 2 {
+			clear(senders)
+			dropMessages(cluster, func(message *simulator.Message) bool {
+				if message.To == host && message.Kind == messaging.KindSpaceTotals {
+					senders[message.From] = true
+				}
+				return false
+			})
+			require.NoError(t, others[0].AllocateNext().Wait().Err)
+			cluster.RunFor(time.Minute)
+		}
+		return len(senders)
+	}
+	for _, host := range others[1:] {
+		cluster.Isolate(matchmakers[:2]...)
+		cluster.RunFor(time.Minute)
+		dropMessages(cluster, func(message *simulator.Message) bool {
+			return message.From == host && message.Kind == messaging.KindInventoryReport && slices.Contains(matchmakers[2:], message.To)
+		})
+		cluster.Heal()
+		cluster.RunFor(time.Minute)
+		require.Contains(t, []int{1, 2}, countSenders(host), "%s", host)
+	}
+}
+
+// At cluster version 4 two spokes exchange no sums, so only a flood finds the other's addresses.
+func TestAddressesJustReleasedInAnotherSpokeAreFoundByTheFirstFlood(t *testing.T) {
+	cluster := simulator.NewForTest(t, simulator.Options{CIDR: "10.32.0.0/26", FoundingVersion: replica.Version4, InterSiteDelay: 42 * time.Millisecond})
+	cluster.AddHosts("a", 3)
+	recipient, donor := cluster.AddHost("b"), cluster.AddHost("c")
+	cluster.Bootstrap()
+	fillEvenly(t, cluster)
+	cluster.RunFor(time.Minute)
+	releaseContainers(donor, 3)
+	floodCount := recipient.Counters["refill.queries_flooded"]
+	require.Equal(t, 3, recipient.AllocateMany(3))
+	require.Less(t, recipient.Counters["refill.queries_flooded"]-floodCount, uint64(3))
+}
+
+// Site b orders /30s. After it has got the only ones, late copies of the reports of site a offer them again.
+// They are too few for a matchmaker to order them from another group, so no result corrects the counts.
+func TestBalancerStopsRepeatingARefusedOrder(t *testing.T) {
+	const siteSize, freeCount = 16, 14
+	isInSiteReport := func(message *simulator.Message) bool {
+		return message.Kind == messaging.KindInventoryReport && message.To.Config.Site == "a"
+	}
+	runOnSeeds(t, 4, "10.32.0.0/22", []int{siteSize, 1}, func(t *testing.T, cluster *simulator.Cluster) {
+		donor, recipient := cluster.Hosts[0], cluster.Hosts[siteSize]
+		fillEvenly(t, cluster)
+		cluster.IsolateSite("b")
+		releaseContainers(recipient, freeCount)
+		var reports []*simulator.Message
+		dropMessages(cluster, func(message *simulator.Message) bool {
+			if isInSiteReport(message) && message.From != donor {
+				reports = append(reports, message)
+			}
+			return false
+		})
+		releaseIf := func(host *simulator.Host, isReleased func(block.Offset) bool) {
+			for _, id := range host.ListContainers() {
+				if allocation, _ := host.Node.Allocator.LookupID(id); isReleased(allocation.Offset) {
+					host.Release(id).Wait()
+				}
+			}
+			cluster.RunFor(refilltest.SettleTime)
+		}
+		for _, host := range cluster.Hosts[:siteSize] {
+			releaseIf(host, func(offset block.Offset) bool { return offset%2 == 0 })
+		}
+		cluster.RunFor(time.Minute)
+		reports = nil
+		releaseIf(donor, func(offset block.Offset) bool { return offset%32 < 8 })
+		cluster.InterceptMessage = nil
+		cluster.Heal()
+		for refilltest.RequireQuiescence(t, cluster); refilltest.CountFree(recipient) > freeCount; {
+			require.NoError(t, recipient.AllocateNext().Wait().Err)
+			cluster.RunFor(10 * time.Second)
+		}
+		refilltest.RequireQuiescence(t, cluster)
+		orderCount := cluster.SumCounters()["refill.rebalancing_orders_sent"]
+		dropMessages(cluster, isInSiteReport)
+		for _, report := range reports {
+			report.Deliver()
+		}
+		refilltest.RequireQuiescence(t, cluster)
+		require.Greater(t, cluster.SumCounters()["refill.rebalancing_orders_sent"], orderCount)
+	})
 }

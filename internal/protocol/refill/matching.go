@@ -99,6 +99,10 @@ func (m *matching) forwardPart(selected *source, part order) {
 			retry := part
 			retry.Count, retry.RequiredCount, retry.UrgentCount = count, count, count
 			rest, exports := m.forwardParts(retry)
+			if rest.Count == count && answer.Grant.IsEmpty() && part.Scope == scopeFleet {
+				// A source that always refuses must not prevent a search. Its count may be that of the recipient.
+				m.search.runRound(rest)
+			}
 			missingCount -= count
 			answer.SettledCount -= count - rest.Count
 			if !answer.IsExport {

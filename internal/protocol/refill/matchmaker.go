@@ -117,7 +117,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		if answer.hasProgress() {
 			err = handle(result{
 				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || isForeign,
-				IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,
+				ReopenedCount: answer.ReopenedCount, IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,
 				// One outdated total does not show that there is no source. Only a parent knows that.
 				IsExhausted: answer.IsExhausted && sent.Scope == scopeFleet,
 			})
@@ -163,7 +163,10 @@ func (m *matchmaker) matchQueuedOrders() {
 			continue
 		}
 		if !isExhausted || queued.IsLastResort {
-			if rest, _ := m.matchOrder(queued.order, queued.reply); rest.Count < queued.Count {
+			if rest, answer := m.matchOrder(queued.order, queued.reply); rest.Count < queued.Count {
+				// Otherwise the recipient would order the same count again, and take it from other waiting hosts.
+				answer.ReopenedCount = queued.Count - rest.Count
+				queued.reply(answer)
 				m.host.Counters.Increment("refill.queued_orders_matched")
 				continue
 			}

@@ -91,6 +91,8 @@ type result struct {
 	Counts   inventoryCounts `cbor:"7,keyasint,omitzero"`
 	Classes  sizeClasses     `cbor:"9,keyasint,omitzero"`
 	Fallback fallbackCounts  `cbor:"11,keyasint,omitzero"`
+	// ReopenedCount is the part of an exhausted order that has found a source, and needs further results.
+	ReopenedCount int `cbor:"12,keyasint,omitempty"`
 	// isFinal marks a spaceReply, which settles all of its order.
 	isFinal bool
 }
@@ -104,9 +106,9 @@ func (r result) decodeInventory() (inventory, error) {
 	return decodeInventory(r.Counts, r.Classes, r.Fallback)
 }
 
-// hasProgress reports whether r settles or exports a part of its order, or has a grant.
+// hasProgress reports whether r settles, reopens or exports a part of its order, or has a grant.
 func (r result) hasProgress() bool {
-	return r.SettledCount > 0 || r.ExportCount > 0 || !r.Grant.IsEmpty()
+	return r.SettledCount > 0 || r.ExportCount > 0 || r.ReopenedCount > 0 || !r.Grant.IsEmpty()
 }
 
 // registerHandlers registers those of the market's messages.
@@ -120,7 +122,7 @@ func (m *market) registerHandlers() {
 		})
 	})
 	registerHandler(m, messaging.KindOrderResult, func(from hostid.Node, received *result) error {
-		if err := checkCounts(received.SettledCount, received.ExportCount); err != nil {
+		if err := checkCounts(received.SettledCount, received.ExportCount, received.ReopenedCount); err != nil {
 			return err
 		}
 		m.topology.matchmakerLinks.setState(from, linkHealthy)
@@ -158,6 +160,11 @@ func (m *market) handleTotals(from hostid.Node, received *encodedSiteTotals) err
 		if sites[index], err = decodeInventory(counts, sizeClasses{}, fallbackCounts{}); err != nil {
 			return err
 		}
+	}
+	if !slices.Contains(m.reporter.recipients, from) && !slices.Contains(m.exchange.parents.recipients, from) {
+		// Totals go only to sources, so the sender has missed a withdrawal.
+		m.reporter.withdrawReport(from)
+		m.exchange.parents.withdrawReport(from)
 	}
 	if m.exchange.storeParentTotals(from, sites) {
 		m.matchmaker.handleChange(inventory{AvailableCount: 1})

@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/refill/handover"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -80,11 +82,21 @@ func shrinkFragmentedRing(t *testing.T, seed uint64) (rangeCount, cidrCount int)
 
 func TestIdleRingShrinksAndComesToRest(t *testing.T) {
 	const seedCount, maxRangeCount, maxCIDRCount = 10, 3 * 8, 5 * 8
+	t.Parallel()
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		rangeCount, cidrCount := shrinkFragmentedRing(t, seed)
 		require.LessOrEqual(t, rangeCount, maxRangeCount)
 		require.LessOrEqual(t, cidrCount, maxCIDRCount)
 	}
+	// Few seeds exceed a limit, so later ones run until one has.
+	var violation error
+	for seed := uint64(seedCount + 1); violation == nil && seed <= 20*seedCount; seed++ {
+		if rangeCount, cidrCount := shrinkFragmentedRing(t, seed); rangeCount > maxRangeCount || cidrCount > maxCIDRCount {
+			violation = fmt.Errorf("seed %d: 8 hosts have %d ranges and %d CIDRs, expected at most %d and %d",
+				seed, rangeCount, cidrCount, maxRangeCount, maxCIDRCount)
+		}
+	}
+	knownbug.ExpectFailure(t, "K29", violation, "expected at most 24 and 40")
 }
 
 func computeMeanFree(hosts []*simulator.Host) (mean float64) {
@@ -194,13 +206,13 @@ func TestReturnsNeedNoDial(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/19", 30)
 	scatterClaims(cluster, cluster.Hosts, cluster.Hosts)
 	cluster.RunFor(node.DefaultReuseDelay - time.Second)
-	// The coordinator of a round dials the other voters.
 	coordinator := cluster.FindHost(cluster.Hosts[0].Node.Replica.Epochs()[0].Voters[0].Node)
-	countDials := func() uint64 { return cluster.Network.Sent.Dials - coordinator.Machine.Sent.Dials }
-	dialCount := countDials()
+	initialCount, initialCoordinatorCount := cluster.Network.Sent.Dials, coordinator.Machine.Sent.Dials
 	refilltest.RequireQuiescence(t, cluster)
 	require.Greater(t, cluster.SumCounters()["refill.fragments_returned"], uint64(700))
-	require.Less(t, int(countDials()-dialCount), len(cluster.Hosts))
+	coordinatorCount := coordinator.Machine.Sent.Dials - initialCoordinatorCount
+	require.Less(t, int(coordinatorCount), len(cluster.Hosts), "the coordinator of the rounds may dial each other host once")
+	require.Less(t, int(cluster.Network.Sent.Dials-initialCount-coordinatorCount), len(cluster.Hosts))
 }
 
 func TestNoFragmentIsReturnedAcrossACut(t *testing.T) {

@@ -65,7 +65,7 @@ func (r *reporter) updateRecipients(reconnected hostid.Node) {
 	maps.DeleteFunc(r.totals, func(node hostid.Node, _ siteTotals) bool { return !slices.Contains(r.recipients, node) })
 	for _, node := range previous {
 		if !slices.Contains(r.recipients, node) && canMatchWith(r.host, r.links.self, node) {
-			r.sendReport(node, inventory{})
+			r.withdrawReport(node)
 		}
 	}
 	for index, node := range r.recipients {
@@ -77,6 +77,8 @@ func (r *reporter) updateRecipients(reconnected hostid.Node) {
 		}
 	}
 }
+
+func (r *reporter) withdrawReport(node hostid.Node) { r.sendReport(node, inventory{}) }
 
 func (r *reporter) repeatFirstReports() {
 	r.repeatCount++

@@ -332,6 +332,9 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	if !pending.isAnswered {
 		r.recordFirstResult(pending)
 	}
+	if answer.ReopenedCount > 0 {
+		r.reopenOrder(pending, answer.ReopenedCount)
+	}
 	wasPending := pending.state != hasEnded
 	if !answer.Grant.IsEmpty() {
 		r.host.Counters.Increment("refill.grants_received")
@@ -351,8 +354,7 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		// The order has had the timeout of a grant, although it needs that of an export.
 		pending.state = awaitsExports
 	}
-	switch {
-	case wasPending && pending.countAwaited() == 0:
+	if wasPending && pending.countAwaited() == 0 {
 		r.budget.recordTimelyAnswer()
 		r.hasSilentDonors = false
 		if r.endOrder(pending); !pending.hasGrant && pending.isLocal && answer.IsExhausted {
@@ -361,13 +363,19 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		} else if !pending.hasGrant {
 			r.delayRetry(pending, answer.IsExhausted)
 		}
-	case pending.isQueued:
-		// The matchmaker has tried the queued order, and no longer holds it.
-		r.urgentRetryAt = 0
 	}
 	pending.isQueued = pending.isQueued || answer.IsExhausted
 	r.reconcileSpace()
 	return nil
+}
+
+// reopenOrder relies on count addresses of a queued order as on those of a new one.
+func (r *requester) reopenOrder(queued *sentOrder, count int) {
+	queued.state, queued.sentAt, queued.unsettledCount = awaitsAllParts, r.host.Now(), count
+	r.urgentRetryAt = 0
+	if !slices.Contains(r.orders, queued) {
+		r.orders = append(r.orders, queued)
+	}
 }
 
 func (r *requester) recordFirstResult(pending *sentOrder) {

@@ -90,6 +90,9 @@ func (s *search) runRound(unfilled order) {
 	if unfilled.HasWaiters && needsFlood && isDue && s.mayFlood(probe) {
 		s.requestedAt = now
 		s.requestFlood(probe)
+	} else if lowest := s.findLowestRoot(); lowest != nil && !needsFlood && now-s.observedAt < RequestTimeout {
+		// The reports of what that flood has found may be lost too. A result has the same sum.
+		s.forwardOrder(lowest, order{Recipient: self}, func(result) error { return nil })
 	}
 	if unfilled.UrgentCount > 0 {
 		s.task.Reschedule(delay)
@@ -183,9 +186,8 @@ func (s *search) mayFlood(probe order) bool {
 	return s.topology.parentLinks.isCutOff()
 }
 
-// requestFlood leaves the flood to the lowest root in reach, so that a site sends only one.
-func (s *search) requestFlood(probe order) {
-	var lowest *source
+// findLowestRoot returns the lowest root in reach, or nil if that is this host.
+func (s *search) findLowestRoot() (lowest *source) {
 	for _, known := range s.sources.groups.sources {
 		// A root that covers no host is resuming, or runs a daemon that does not search for others.
 		isUsable := known.CoveredCount > 0 && !s.sources.groups.isSilent(known, s.host.Now())
@@ -193,7 +195,12 @@ func (s *search) requestFlood(probe order) {
 			lowest = known
 		}
 	}
-	if lowest == nil {
+	return lowest
+}
+
+// requestFlood leaves the flood to the lowest root in reach, so that a site sends only one.
+func (s *search) requestFlood(probe order) {
+	if lowest := s.findLowestRoot(); lowest == nil {
 		s.floodProbe(probe)
 	} else {
 		s.forwardOrder(lowest, probe, func(result) error { return nil })

@@ -143,7 +143,8 @@ func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, 
 	}
 }
 
-// SendGrants is Give with each grant sent to recipient in a message of its own.
+// SendGrants is WriteGrants with each grant sent to recipient in a message of its own. An export
+// does not wait poolDelay, which alone would make the start of a claim late.
 func (s *Sender) SendGrants(offsets *block.Set, recipient ownership.Recipient) {
 	s.WriteGrants(offsets, recipient, func(grant Grant, _ bool) {
 		if !grant.IsEmpty() {
@@ -152,6 +153,9 @@ func (s *Sender) SendGrants(offsets *block.Set, recipient ownership.Recipient) {
 			s.host.Network.Send(recipient.ID.Node, messaging.KindGrant, grant)
 		}
 	})
+	if len(s.exports.queued) > 0 {
+		s.exports.task.ScheduleWithin(0)
+	}
 }
 
 // AdoptGrant adopts a grant that another host has written.

@@ -7,8 +7,13 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// Each voter that the donor tries as a relay handles its requests a second late, until two do.
+// Each voter that the donor tries as a relay becomes slow, until two are.
 func TestExportsAvoidSlowRelays(t *testing.T) {
+	t.Run("slow disks", func(t *testing.T) { exportBesideSlowRelays(t, true) })
+	t.Run("late messages", func(t *testing.T) { exportBesideSlowRelays(t, false) })
+}
+
+func exportBesideSlowRelays(t *testing.T, hasSlowDisks bool) {
 	t.Parallel()
 	d := &transferDriver{script: newScript(t, simulator.Options{CIDR: "10.32.0.0/21"})}
 	d.bootstrapSites(24, 3)
@@ -18,8 +23,11 @@ func TestExportsAvoidSlowRelays(t *testing.T) {
 	d.shouldDrop = func(message *simulator.Message) bool {
 		if message.Type == "writeRequest" && message.From == donor && len(slowRelays) < 2 {
 			slowRelays[message.To] = true
+			if hasSlowDisks {
+				message.To.Disk.SyncLatency = time.Second
+			}
 		}
-		isLate := message.Type == "writeRequest" && slowRelays[message.To]
+		isLate := !hasSlowDisks && message.Type == "writeRequest" && slowRelays[message.To]
 		if isLate {
 			d.AfterFunc(time.Second, message.Deliver)
 		}
@@ -35,5 +43,6 @@ func TestExportsAvoidSlowRelays(t *testing.T) {
 		d.Empty(donor.Node.Membership.PendingExports(), "export %d", index)
 		d.RunFor(time.Second)
 	}
-	d.Len(slowRelays, 2)
+	// A relay forwards a write before it stores it, so a slow disk gives the donor no reason to try another.
+	d.Len(slowRelays, map[bool]int{true: 1, false: 2}[hasSlowDisks])
 }
