@@ -63,6 +63,7 @@ func Start(config Config, logger *slog.Logger) (*Daemon, error) {
 	}
 	tuning.TuneRuntime()
 	config.MachineID = cmp.Or(config.MachineID, config.Storage.Machine.MachineID, config.Storage.Machine.HardwareUUID)
+	config.Storage.WatchesStateFile = !config.PollsDataDirectory
 	d := &Daemon{config: config, logger: logger, metrics: metrics.NewRequests()}
 	if d.keys, err = clusterkey.ReadFile(config.KeyFile); err != nil {
 		return nil, err

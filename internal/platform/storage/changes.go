@@ -7,19 +7,46 @@ import (
 	"ringlet/internal/platform/storage/filesystem"
 )
 
-// changeDetector is a file that notices, by its change time, that another process may
-// have written to it. It misses a write within the same clock tick as one of its own.
+// changeDetector is a file that notices that another process may have written to it. It uses a watch until
+// another process opens the file. Without a watch it compares the change time, and before Linux 6.13 then
+// misses a write within the same clock tick as one of its own.
 type changeDetector struct {
 	filesystem.File
+	watch      filesystem.WriteWatch
 	changeTime int64
 	// isSuspect is true until the contents have been checked.
 	isSuspect bool
 }
 
 func (c *changeDetector) WriteAt(data []byte, offset int64) (int, error) {
-	c.isSuspect = c.updateChangeTime() || c.isSuspect
-	defer c.updateChangeTime()
+	c.isSuspect = c.takeChanges() || c.isSuspect
+	defer c.takeChanges()
 	return c.File.WriteAt(data, offset)
+}
+
+func (c *changeDetector) Close() error {
+	c.closeWatch()
+	return c.File.Close()
+}
+
+func (c *changeDetector) closeWatch() {
+	if c.watch != nil {
+		c.watch.Close()
+		c.watch = nil
+	}
+}
+
+// takeChanges reports whether any process has written to the file since the last call.
+func (c *changeDetector) takeChanges() (hasChanged bool) {
+	if c.watch != nil {
+		isWritten, isOpened := c.watch.TakeEvents()
+		if !isOpened {
+			return isWritten
+		}
+		c.closeWatch()
+		c.isSuspect = true
+	}
+	return c.updateChangeTime()
 }
 
 func (c *changeDetector) updateChangeTime() (hasChanged bool) {
@@ -28,15 +55,18 @@ func (c *changeDetector) updateChangeTime() (hasChanged bool) {
 	return hasChanged
 }
 
-func (l *logFile) detectChanges() {
+func (l *logFile) detectChanges(usesWatch bool) {
 	l.changes = &changeDetector{File: l.file}
+	if usesWatch {
+		l.changes.watch, _ = l.file.WatchWrites() // Without a watch, commits are only slower.
+	}
 	l.file = l.changes
-	l.changes.updateChangeTime()
+	l.changes.takeChanges()
 }
 
 // isUnchanged reports whether the file holds what the writer wrote. It reads only a suspect file.
 func (l *logFile) isUnchanged() bool {
-	if l.changes.updateChangeTime() || l.changes.isSuspect {
+	if l.changes.takeChanges() || l.changes.isSuspect {
 		checksum, isPadded, err := l.computeChecksum()
 		l.changes.isSuspect = err != nil || checksum != l.checksum || !isPadded
 	}

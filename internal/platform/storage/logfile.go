@@ -39,7 +39,7 @@ func (w *writer) createLogFile(header logformat.Header, snapshot, tail logformat
 		return nil, err
 	}
 	log := &logFile{frameFile: file, snapshotEnd: file.end, paddingSize: w.paddingSize}
-	log.detectChanges()
+	log.detectChanges(w.watchesStateFile)
 	if len(tail.Entries) > 0 {
 		err = log.writeFrame(tail)
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	IsPreservedEntry func(kind uint8) bool
 	// IsAllocationEntry lets PrepareAdoption see that a state has been in use. It may be nil.
 	IsAllocationEntry func(kind uint8) bool
+	// WatchesStateFile spends an inotify instance to save each commit a write of the inode. See journal/busy-host.md.
+	WatchesStateFile bool
 	// ArchiveName selects the subdirectory whose state PrepareAdoption brings back. It may be empty.
 	ArchiveName string
 	// IsDiskLost tells Reset that no boot will mount the recorded disk again.

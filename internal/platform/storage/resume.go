@@ -110,7 +110,7 @@ func (w *writer) reopenState(data statedir.Inspection) error {
 		file: file, fileID: fileID, header: contents.Header, end: contents.End,
 		lastFrameOffset: contents.LastFrameOffset, lastFrameHeader: contents.LastFrameHeader,
 	}}
-	w.log.detectChanges()
+	w.log.detectChanges(w.watchesStateFile)
 	w.log.checksum, _, err = w.log.computeChecksum()
 	// The previous process may have died before it synced padding or a rename.
 	if err := errors.Join(sizeError, err, file.SyncData(), w.FileSystem.SyncDirectory(w.DataDirectory), w.RecordDiskSerial()); err != nil {

@@ -18,6 +18,7 @@ import (
 type writer struct {
 	*statedir.Directories
 	paddingSize       int
+	watchesStateFile  bool
 	isReplicatedEntry func(kind uint8) bool
 	// isAdopting means that the operator has chosen the state that the writer installs.
 	isAdopting bool
@@ -50,6 +51,7 @@ func newWriter(options Options) (*writer, error) {
 	}
 	return &writer{
 		Directories: locked, paddingSize: cmp.Or(options.paddingSize, defaultPaddingSize),
+		watchesStateFile:  options.WatchesStateFile,
 		isReplicatedEntry: options.IsReplicatedEntry, mirrorSalt: rand.Uint64(), mirrorFailures: make(chan struct{}, 1),
 	}, nil
 }

@@ -2,6 +2,7 @@ package crashfs
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -84,6 +85,8 @@ func (f *file) Size() (int64, error) {
 func (*file) ReadStatus() (filesystem.FileStatus, error) {
 	return filesystem.FileStatus{IsLinked: true}, nil
 }
+
+func (*file) WatchWrites() (filesystem.WriteWatch, error) { return nil, errors.ErrUnsupported }
 
 func (f *file) SyncData() error {
 	err := f.system.callInterceptor(SyncData, f.path)

@@ -33,6 +33,8 @@ type File interface {
 	Size() (int64, error)
 	// ReadStatus returns the file's metadata.
 	ReadStatus() (FileStatus, error)
+	// WatchWrites starts to report the accesses to the file, including the caller's.
+	WatchWrites() (WriteWatch, error)
 	// SyncData makes the contents and the length durable, like fdatasync.
 	SyncData() error
 	// DropCache evicts clean cached pages, so that reads reach the device.
