@@ -45,9 +45,11 @@ type staleFlows struct {
 	logger     *slog.Logger
 	failureLog rate.Sometimes
 
-	mutex    sync.Mutex
-	byOffset map[block.Offset]*flowOwner
-	wakeups  chan struct{}
+	mutex sync.Mutex
+	// indexMutex is never held during I/O or a walk, because every request takes it. A change of byOffset needs both.
+	indexMutex sync.Mutex
+	byOffset   map[block.Offset]*flowOwner
+	wakeups    chan struct{}
 	// directory, unless empty, has a file for each element of byOffset, so that a crash loses none.
 	directory string
 }
@@ -72,13 +74,24 @@ type flowOwner struct {
 func (f *staleFlows) addOwner(offset block.Offset, id string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if len(f.byOffset) == 0 {
-		f.byOffset = map[block.Offset]*flowOwner{}
-	}
-	f.byOffset[offset] = &flowOwner{id: id, scannedAt: time.Now(), removed: make(chan struct{})}
+	f.setOwner(offset, &flowOwner{id: id, scannedAt: time.Now(), removed: make(chan struct{})})
 	if f.directory != "" && os.MkdirAll(f.directory, 0o700) == nil {
 		// A full runtime directory must not keep the address gated.
 		_ = os.WriteFile(f.getPath(offset), []byte(id), 0o600)
+	}
+}
+
+// setOwner requires the mutex. It deletes the element if owner is nil.
+func (f *staleFlows) setOwner(offset block.Offset, owner *flowOwner) {
+	f.indexMutex.Lock()
+	defer f.indexMutex.Unlock()
+	switch {
+	case owner == nil:
+		delete(f.byOffset, offset)
+	case len(f.byOffset) == 0:
+		f.byOffset = map[block.Offset]*flowOwner{offset: owner}
+	default:
+		f.byOffset[offset] = owner
 	}
 }
 
@@ -96,7 +109,8 @@ func (f *staleFlows) removeOwner(offset block.Offset, owner *flowOwner) {
 		close(owner.removed)
 	}
 	if f.byOffset[offset] == owner {
-		if delete(f.byOffset, offset); f.directory != "" {
+		f.setOwner(offset, nil)
+		if f.directory != "" {
 			_ = os.Remove(f.getPath(offset))
 		}
 	}
@@ -125,13 +139,15 @@ func (f *staleFlows) requestCheck() { sendWakeup(f.wakeups) }
 // AwaitFlowDeletion returns once the address of allocation has no flows of another ID, or at deadline.
 func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time.Time) {
 	f := &q.flows
-	f.mutex.Lock()
+	f.indexMutex.Lock()
 	owner := f.byOffset[allocation.Offset]
-	isListed := owner != nil && owner.isListed
-	f.mutex.Unlock()
+	f.indexMutex.Unlock()
 	if owner == nil || owner.id == allocation.ID {
 		return
 	}
+	f.mutex.Lock()
+	isListed := owner.isListed
+	f.mutex.Unlock()
 	if isListed {
 		go f.deleteListedFlows(map[block.Offset]*flowOwner{allocation.Offset: owner})
 	} else {

@@ -50,6 +50,18 @@ func TestFlowsEndEarlyOnlyOnANearlyFullHost(t *testing.T) {
 	}
 }
 
+func TestAddressWithoutFlowsDoesNotWaitForTheBackgroundWork(t *testing.T) {
+	queue, _ := newFlowFixture(t, 100)
+	queue.flows.mutex.Lock()
+	defer queue.flows.mutex.Unlock()
+	returned := make(chan struct{})
+	go func() {
+		queue.AwaitFlowDeletion(allocator.Allocation{ID: "new", Offset: 3}, time.Now().Add(time.Minute))
+		close(returned)
+	}()
+	require.Eventually(t, func() bool { return isClosed(returned) }, 10*time.Second, time.Millisecond)
+}
+
 // dumpDuration is that of a table with 100,000 flows.
 const dumpDuration = 200 * time.Millisecond
 
