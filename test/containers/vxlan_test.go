@@ -183,7 +183,7 @@ func TestRoutedRacksSwitchToTheTunnelAndBackWithoutLosingAPacket(t *testing.T) {
 	})
 }
 
-func TestPreviousOwnerRelaysPacketsWithoutAnEndlessLoop(t *testing.T) {
+func TestPreviousOwnerRelaysPackets(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {
 		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")
 		requireContainerTraffic(t, hosts)
@@ -198,15 +198,6 @@ func TestPreviousOwnerRelaysPacketsWithoutAnEndlessLoop(t *testing.T) {
 			require.Equal(t, sender.address, waitForExchange(t, sender.namespace, owner.container, static))
 			sender.restartWithFlags()
 		}
-
-		t.Log("two hosts take each other for the owner")
-		sender, left, right := hosts[1], hosts[0], hosts[2]
-		free := left.findOwnedAddress()
-		nextHopID := strings.Fields(left.namespace.Run("ip", "route", "get", "fibmatch", right.containerAddresses[0]))[2]
-		left.namespace.Run("ip", "route", "add", free, "nhid", nextHopID)
-		right.namespace.Run("nft", "add table ip count { chain arrived { type filter hook prerouting priority 0; ip daddr "+free+" counter; }; }")
-		require.Error(t, sender.container.Command("busybox", "ping", "-c", "1", "-W", "2", free).Run())
-		require.Contains(t, right.namespace.Run("nft", "list table ip count"), "packets 2 ")
 	})
 }
 

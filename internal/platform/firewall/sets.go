@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -18,6 +19,8 @@ type addressSet struct {
 	name string
 	// isHashed means that each element is one address, and that the set is installed even if it is empty.
 	isHashed bool
+	// pairTimeout, unless 0, means that rules add pairs of addresses, which expire after that time.
+	pairTimeout time.Duration
 	// elements holds the first address of each range and the one after it, in ascending order.
 	elements []nftables.SetElement
 	// commonPrefixLength counts the leading bits that all addresses share.
@@ -53,6 +56,9 @@ func (f family) addSetRule(target *chain, headerOffset uint32, set addressSet, a
 }
 
 func (f Firewall) hasSet(table *nftables.Table, expected addressSet) bool {
+	if expected.pairTimeout != 0 {
+		return true // The kernel keeps a set to which a rule refers.
+	}
 	elements, _ := f.connection.GetSetElements(&nftables.Set{Table: table, Name: expected.name}) // An empty set is not installed.
 	slices.SortFunc(elements, func(left, right nftables.SetElement) int { return bytes.Compare(left.Key, right.Key) })
 	return slices.EqualFunc(elements, expected.elements, func(left, right nftables.SetElement) bool { return bytes.Equal(left.Key, right.Key) })
@@ -62,6 +68,10 @@ func (f Firewall) addSet(table *nftables.Table, expected addressSet) (err error)
 	set := &nftables.Set{Table: table, Name: expected.name, Interval: !expected.isHashed, KeyType: nftables.TypeIPAddr}
 	if table.Family == nftables.TableFamilyIPv6 {
 		set.KeyType = nftables.TypeIP6Addr
+	}
+	if expected.pairTimeout != 0 {
+		set.KeyType, set.Size = nftables.MustConcatSetType(set.KeyType, set.KeyType), maxRelayedCount
+		set.Dynamic, set.HasTimeout, set.Timeout = true, true, expected.pairTimeout
 	}
 	if len(expected.elements) > 0 || expected.isHashed {
 		err = f.connection.AddSet(set, nil)

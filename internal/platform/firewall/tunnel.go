@@ -10,14 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	tunnelTableName, memberSetName = tableName + "_vxlan", "members"
-	// relayedTimeToLive bounds the hops of a packet that a host passes on into the tunnel. It suffices for
-	// three previous owners in a row, and ends the packet soon if two hosts take each other for the owner.
-	relayedTimeToLive = 4
-	// ipv4ChecksumOffset is the offset of the checksum in the IPv4 header.
-	ipv4ChecksumOffset = 10
-)
+const tunnelTableName, memberSetName = tableName + "_vxlan", "members"
 
 // Tunnel describes the rules around the VXLAN interface.
 type Tunnel struct {
@@ -35,6 +28,9 @@ type Tunnel struct {
 	Unmasqueraded []netip.Prefix
 	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
+	// RoutesDirectly means that a route to a peer can have a gateway: a member's address, or one of NextHopPrefix.
+	RoutesDirectly bool
+	NextHopPrefix  netip.Prefix
 }
 
 func (f family) newTunnelTable() *nftables.Table {
@@ -45,7 +41,8 @@ func (f family) newTunnelTable() *nftables.Table {
 func (f Firewall) SetTunnel(tunnel Tunnel, members []netip.Addr) error {
 	for _, ipFamily := range families {
 		set := addressSet{name: memberSetName, isHashed: true, elements: ipFamily.encodeAddresses(members)}
-		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set); err != nil {
+		relayed := addressSet{name: relayedSetName, isHashed: true, pairTimeout: relayedTimeout}
+		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set, relayed); err != nil {
 			return err
 		}
 	}
@@ -116,7 +113,8 @@ func (f family) buildTunnelChains(tunnel Tunnel) []*chain {
 	received.addRule(slices.Concat(isEncapsulated, f.matchMember(true)), &expr.Notrack{})
 	sent := newFilterChain("untrack_sent", nftables.ChainHookOutput, nftables.ChainPriorityRaw)
 	sent.addRule(isEncapsulated, &expr.Notrack{})
-	return append(f.buildAdmissionChains(tunnel), received, sent, f.buildRelayChain(tunnel), f.buildSourceChain(tunnel))
+	return slices.Concat(f.buildAdmissionChains(tunnel), f.buildRelayChains(tunnel),
+		[]*chain{received, sent, f.buildSourceChain(tunnel)})
 }
 
 // buildAdmissionChains sees each arriving packet after its destination NAT and before its source NAT. So a
@@ -148,9 +146,9 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 
 	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
 	admission.addRule(matchUDPPort(tunnel.Port), newGoto(port))
-	hostRoute := f.addHostRouteRules(admission, tunnel)
+	targets := append(f.addReturnRules(admission, tunnel), sender, port, f.addHostRouteRules(admission, tunnel))
 	if f.tableFamily != nftables.TableFamilyIPv4 || len(tunnel.RelaxedInterfaces) == 0 {
-		return []*chain{sender, port, hostRoute, admission}
+		return append(targets, admission)
 	}
 
 	// Two hosts may choose different paths to each other, and a previous owner passes on a third host's packets.
@@ -162,7 +160,7 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	for _, name := range tunnel.RelaxedInterfaces {
 		admission.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(reversePath))
 	}
-	return []*chain{sender, port, hostRoute, reversePath, admission}
+	return append(targets, reversePath, admission)
 }
 
 // addHostRouteRules marks a container's packet for another host's own address, unless NAT will give it this host's
@@ -197,28 +195,6 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 		)
 	}
 	return hostRoute
-}
-
-func (f family) buildRelayChain(tunnel Tunnel) *chain {
-	relay := newFilterChain("limit_relays", nftables.ChainHookForward, nftables.ChainPriorityMangle)
-	relay.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
-	write := &expr.Payload{
-		OperationType:  expr.PayloadWrite,
-		SourceRegister: 1,
-		Base:           expr.PayloadBaseNetworkHeader,
-		Offset:         f.timeToLiveOffset,
-		Len:            1,
-	}
-	if f.tableFamily == nftables.TableFamilyIPv4 {
-		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipv4ChecksumOffset
-	}
-	for _, name := range append([]string{tunnel.InterfaceName}, tunnel.Uplinks...) {
-		relay.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name),
-			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1},
-			&expr.Cmp{Op: expr.CmpOpGt, Register: 1, Data: []byte{relayedTimeToLive}},
-			&expr.Immediate{Register: 1, Data: []byte{relayedTimeToLive}}, write)
-	}
-	return relay
 }
 
 // buildSourceChain gives each connection that enters the tunnel a source to which the peer has a route. It precedes

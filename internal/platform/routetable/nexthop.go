@@ -11,14 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// nextHopPrefix, followed by a host's IPv4 address, is the gateway of the IPv6 routes
+// NextHopPrefix, followed by a host's IPv4 address, is the gateway of the IPv6 routes
 // to that host. The kernel has no IPv6 route with an IPv4 gateway.
-var nextHopPrefix = netip.MustParsePrefix("fe80::82:0:0/96")
+var NextHopPrefix = netip.MustParsePrefix("fe80::82:0:0/96")
 
 const linkLocalPrefixLength = 64
 
 // DeriveNextHop returns the link-local address that AddNextHops gives the host with the IPv4 address endpoint.
-func DeriveNextHop(endpoint netip.Addr) netip.Addr { return embedAddress(nextHopPrefix, endpoint) }
+func DeriveNextHop(endpoint netip.Addr) netip.Addr { return embedAddress(NextHopPrefix, endpoint) }
 
 // embedAddress appends the IPv4 address endpoint to an IPv6 prefix of 96 bits.
 func embedAddress(prefix netip.Prefix, endpoint netip.Addr) netip.Addr {
@@ -70,7 +70,7 @@ func (t *Table) removeNextHopsExcept(endpoints []netlink.Addr) error {
 	}
 	for _, address := range addresses {
 		nextHop, _ := netipx.FromStdIP(address.IP)
-		if nextHopPrefix.Contains(nextHop) && !slices.ContainsFunc(endpoints, func(endpoint netlink.Addr) bool {
+		if NextHopPrefix.Contains(nextHop) && !slices.ContainsFunc(endpoints, func(endpoint netlink.Addr) bool {
 			converted, _ := netipx.FromStdIP(endpoint.IP)
 			return endpoint.LinkIndex == address.LinkIndex && DeriveNextHop(converted) == nextHop
 		}) {

@@ -43,6 +43,7 @@ type tunnel struct {
 	device            routetable.Tunnel
 	rules             firewall.Tunnel
 	relaxedInterfaces relaxedInterfaces
+	hostRouteFamilies addressFamilies
 	isRemoved         bool
 	unmasqueraded     []netip.Prefix
 }
@@ -105,13 +106,40 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 			}
 		}
 	}
-	if !ownership.HasAllMembers {
-		return i.table.ApplyHostRoutes(listHostPrefixes(slices.Concat(added, removed)), i.planHostRoutes(added))
+	return i.updateHostRoutes(added, removed, ownership.HasAllMembers)
+}
+
+// updateHostRoutes adds the routing rules of a family with its first route. From a family's first rule until the
+// next boot, every route lookup of that family is slower, which adds a tenth to the kernel's time for a packet.
+func (i *installer) updateHostRoutes(added, removed []netip.Addr, isComplete bool) error {
+	t, routes, scope := &i.tunnel, i.planHostRoutes(added), routetable.Everything
+	previous := t.hostRouteFamilies
+	if isComplete {
+		t.hostRouteFamilies = addressFamilies{}
+	} else {
+		scope = listHostPrefixes(slices.Concat(added, removed))
 	}
-	return errors.Join(
-		i.table.ApplyHostRoutes(routetable.Everything, i.planHostRoutes(added)),
-		i.table.SetSourceRules(i.listContainerPrefixes()),
-	)
+	for _, route := range routes {
+		t.hostRouteFamilies.addPrefix(route.Prefix)
+	}
+	err := i.table.ApplyHostRoutes(scope, routes)
+	if isComplete || t.hostRouteFamilies != previous {
+		err = errors.Join(err, i.table.SetSourceRules(slices.DeleteFunc(i.listContainerPrefixes(), t.hostRouteFamilies.lacksPrefix)))
+	}
+	return err
+}
+
+type addressFamilies struct{ hasIPv4, hasIPv6 bool }
+
+func (f *addressFamilies) addPrefix(prefix netip.Prefix) {
+	f.hasIPv4, f.hasIPv6 = f.hasIPv4 || !isIPv6(prefix), f.hasIPv6 || isIPv6(prefix)
+}
+
+func (f *addressFamilies) lacksPrefix(prefix netip.Prefix) bool {
+	if isIPv6(prefix) {
+		return !f.hasIPv6
+	}
+	return !f.hasIPv4
 }
 
 func (i *installer) recordUplink(address netip.Addr) {
@@ -181,6 +209,8 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		Masquerades:       i.config.Masquerades,
 		Unmasqueraded:     t.unmasqueraded,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
+		RoutesDirectly:    i.config.Mode == Auto || i.config.Mode == All,
+		NextHopPrefix:     routetable.NextHopPrefix,
 	}
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
 		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)

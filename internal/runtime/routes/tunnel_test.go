@@ -120,3 +120,16 @@ func TestTunnelCarriesIPv6OverAnUplinkWithoutIt(t *testing.T) {
 	f.restart()
 	require.Contains(t, f.runScript("ip -6 route get fd00::201"), "dev ringlet0")
 }
+
+func TestRoutingRuleExistsOnlyWithAPeerBehindTheTunnel(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.peer.Endpoint = "192.0.2.2:6790"
+	f.ownership.Members[1].Endpoint = f.peer.Endpoint
+	f.restart()
+	require.NotContains(t, f.runScript("ip rule"), "lookup 83")
+
+	f.ownership.HasAllMembers, f.ownership.Scope, f.ownership.Hosts = false, nil, nil
+	f.ownership.Members = []Member{{"joiner", "203.0.113.5:6790"}}
+	f.applyChanges(netwatch.Changes{})
+	require.Contains(t, f.runScript("ip rule"), "lookup 83")
+}
