@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	allScenarios = "idle,full,port,udp,routes,saturated,deletes,burst,socket"
-	// hostRoundCount is the number of times that a scenario alternates between Ringlet and the floor.
-	hostRoundCount  = 4
+	allScenarios    = "idle,full,port,udp,routes,saturated,groups,deletes,burst,socket"
 	busyFlowCount   = 100000
 	fleetRouteCount = 35000
 	// A nearly full host has fullHostFreeCount free addresses, and replaces replacementRate containers a second.
@@ -34,7 +32,7 @@ var (
 	scenarios     = map[string]func(*hostRun) error{
 		"idle": measureIdleHost, "full": measureFullHost, "port": measureTCPPort, "udp": measureUDPPort,
 		"routes": measureFleetRoutes, "saturated": measureSaturatedCores, "deletes": measureDeletionStorm,
-		"burst": measureStartBurst, "socket": measureSocketAllocation,
+		"groups": measureSaturatedGroups, "burst": measureStartBurst, "socket": measureSocketAllocation,
 	}
 )
 
@@ -114,7 +112,7 @@ func (r *hostRun) renewContainers(sandboxes []*sandbox) {
 func (r *hostRun) alternateVariants(measure func(variantIndex int) (adds, deletes []time.Duration, _ error)) (
 	adds, deletes comparison, _ error,
 ) {
-	for round := range hostRoundCount + 1 {
+	for round := range r.roundCount + 1 {
 		for index := range r.variants {
 			sliceAdds, sliceDeletes, err := measure(index)
 			if err != nil {
@@ -242,12 +240,20 @@ func measureFleetRoutes(r *hostRun) error {
 		r.printComparison("  the same, against no CIDRs as the floor", comparison{after[0], before[0]}, err))
 }
 
-func measureSaturatedCores(r *hostRun) error {
-	if err := r.saturateCores(); err != nil {
+func measureSaturatedCores(r *hostRun) error { return r.measureSaturation("ADD, saturated cores") }
+
+// measureSaturatedGroups gives each busy loop a scheduling group, as a container has. A nice value
+// then has no effect on their shares. It needs kernel.sched_autogroup_enabled, and the root CPU cgroup.
+func measureSaturatedGroups(r *hostRun) error {
+	return r.measureSaturation("ADD, cores saturated by other groups", "setsid")
+}
+
+func (r *hostRun) measureSaturation(name string, wrapper ...string) error {
+	if err := r.saturateCores(wrapper); err != nil {
 		return err
 	}
 	adds, _, err := r.measureCycles(20, 20)
-	return r.printComparison("ADD, saturated cores", adds, err)
+	return r.printComparison(name, adds, err)
 }
 
 func measureDeletionStorm(r *hostRun) error {
@@ -292,7 +298,7 @@ func measureSocketAllocation(r *hostRun) error {
 		timeCall(func() error { return checkReply(floorClient.Allocate(newContainerID(), netip.Addr{})) }),
 	}
 	allocations, _, err := r.alternateVariants(func(index int) (latencies, _ []time.Duration, err error) {
-		latencies, err = runClosedLoop(callers[index:index+1], r.duration/hostRoundCount)
+		latencies, err = runClosedLoop(callers[index:index+1], r.duration/time.Duration(r.roundCount))
 		return latencies, nil, err
 	})
 	return r.printComparison("One allocation at the socket", allocations, err)

@@ -73,9 +73,10 @@ func createFleetRoutes(count int) error {
 }
 
 // saturateCores runs two busy loops for each core, with the weight of every other process.
-func (f *fixture) saturateCores() error {
+func (f *fixture) saturateCores(wrapper []string) error {
+	arguments := append(wrapper, "sh", "-c", "while :; do :; done")
 	for range 2 * runtime.NumCPU() {
-		if _, err := f.startProcess("sh", "-c", "while :; do :; done"); err != nil {
+		if _, err := f.startProcess(arguments[0], arguments[1:]...); err != nil {
 			return err
 		}
 	}

@@ -34,6 +34,7 @@ type options struct {
 	namespaceCount          int
 	// scenarioNames is a list with commas, so that a later flag replaces it.
 	scenarioNames string
+	roundCount    int
 	// The rest configures the attach suite.
 	attacherNames             []string
 	runningCounts, startRates []int
@@ -62,7 +63,11 @@ func main() {
 	flag.StringVar(&settings.networkConfigPath, "network-config", "packaging/10-pods.conflist", "`path` of the shipped network configuration")
 	flag.BoolVar(&settings.isDualStack, "ipv6", false, "give each container of the attach suite both families")
 	flag.StringVar(&settings.scenarioNames, "scenarios", allScenarios, "`names` of the host suite's scenarios")
+	flag.IntVar(&settings.roundCount, "rounds", 4, "`number` of times that a scenario of the host suite alternates with its floor")
 	flag.Parse()
+	if settings.roundCount < 1 {
+		log.Fatalf("--rounds is %d, expected at least 1", settings.roundCount)
+	}
 	if *echoPath != "" {
 		log.Fatal(serveEcho(*echoPath, settings.directory))
 	}
