@@ -83,11 +83,11 @@ That run also failed the final convergence verdict: hosts were still returning f
 
 **The question for these machines:** does the design that passes with 1,800 daemons on 32 cores keep its promises and its cost per host with 16,000 founders and 1,600 joiners? One machine has neither the memory nor the cores for them. For 36 machines, the question is how many starts starve in `mass-failure` with round trips of 30 to 80 ms and spare cores. 125 machines of 8 cores would run 17.6 daemons per core after the joins. With 140, the fullest runs 128 daemons.
 
-Reading the testbed with that size in mind found these faults. Only the checker's time and the trace's were measured before the change.
+Reading the testbed with that size in mind found these faults. Only the figures below were measured, all on one machine.
 
 | Fault | Change |
 |---|---|
-| Every join and destruction rewrote two files with all hosts, on every machine, in the queue that also applies partitions | Both files are append-only. |
+| Every join and destruction rewrote two files with all hosts, on every machine, in the queue that also applies partitions | Both files are append-only. With 16,000 hosts, a join costs 0.3 ms of CPU time instead of 12, and a destruction 0.02 ms instead of 12. |
 | Every machine listed all members every 2 s: 4 MB and about 60 ms of a daemon's CPU time | Three machines of each site do. |
 | Joiners went to the machines that the mass failure had destroyed, which a partition still isolated | They avoid those. |
 | Partitions on several machines needed the proxy, which relays every byte through the driver | Each machine's nftables drops the packets. |
