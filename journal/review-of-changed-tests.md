@@ -73,31 +73,31 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 
 | Test | Change | Verdict, and what would restore it |
 |---|---|---|
-| The simulator's `checkReplica` | It checked every vector against all written records. It now checks only the newest checkpoint, and passes if it has not seen that wave's ring, as for a partial wave. | **Weakened.** Record each wave's ring when the wave starts, check the older checkpoints, and fail on an unknown ID. |
-| The simulator's causal delivery | For ten kinds it requires only the epochs that the product's `SelectEpochs` returns, instead of all (`5baad71c`). An error in that function changes the check too, and no test or mutation names it. | **Weakened,** with a deliberate change of the protocol. Assert independently that the receiver has the epoch in the header, and add a mutation. |
-| `model/vector`, replaced by `model/waves` | Eight rules instead of six, but no crash and no restored disk. | **Weakened.** Add both transitions. The scenarios of a restore remain. |
-| `TestKindsAreDistinct` | Deleted. `SetHandler` still replaces a handler silently. The values in `kinds.go` are distinct today. | **Weakened.** Restore the test. |
-| The mutations of vectors and audits | Five were deleted with their code, and three were ported. Six new ones remove rules of waves. All nine, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. No mutation shows that `checkReplica` detects anything; run `wave-without-its-base` against the campaign. |
+| The simulator's `checkReplica` | It checked every vector against all written records. It now checks only the newest checkpoint, and passes if it has not seen that wave's ring, as for a partial wave. | Restored. It checks each checkpoint when a process stores or restores it, and the older ones in turn. It rebuilds the ring of a partial wave, and fails on an unknown ID. |
+| The simulator's causal delivery | For ten kinds it requires only the epochs that the product's `SelectEpochs` returns, instead of all (`5baad71c`). An error in that function changes the check too, and no test or mutation names it. | Restored. The simulator has its own lists of kinds, and requires the epochs of the sender's site and of a voter's header. An answer that reached a relay with the ring must leave with it. Four mutations remove those rules. The check showed that a host of another site relays a poll without naming its epoch; the receiver drops that copy. |
+| `model/vector`, replaced by `model/waves` | Eight rules instead of six, but no crash and no restored disk. | Restored as the configuration `waves-restart`, with three more rules. |
+| `TestKindsAreDistinct` | Deleted. `SetHandler` still replaces a handler silently. The values in `kinds.go` are distinct today. | Restored in `637180b8`. |
+| The mutations of vectors and audits | Five were deleted with their code, and three were ported. Six new ones remove rules of waves. All nine, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. The simulation now detects `simulated-wave-without-its-base` and `restored-checkpoint-covers-everything`. |
 | The tests of audits and of reused sequences | Deleted with the mechanism. No test hides a record behind a wrong checkpoint, and recovery messages no longer force a comparison of hashes. | Equivalent only while checkpoints are right, which makes the first row matter. |
 | The other tests of vectors | A pending export, writes after a restore, dropped records, the last page, an answer without progress and a replaced member table each have a successor. | Equivalent. |
 | The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | New gap. Finish each change after the heal, then require every address. |
-| The campaign with depots † | It lifts the depots' restrictions when the hubs change. | **Weakened.** Keep them, and list the failure as a known issue. |
+| The campaign with depots † | It lifts the depots' restrictions when the hubs change. | Still weaker. With the restrictions kept, 20 of 463 schedules failed, all in that state. That is now [N451](bug-n451-shrunk-hub.md), with an expected failure. The restrictions hold during all faults and for 30 s afterwards. |
 | K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | Weakened, and restored: retirement is an expected failure again. |
 | `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | Weakened, and restored. With a new machine ID the original order passes. With the same one, 1 of its seeds fails by design: the seed joins before the report, and the hook is not asked about a shared ID. That case asserts the shared ID, and that `reclaim --destroyed` returns the space. |
-| `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | **Weakened.** Apply 1 minute to everything but the rewrites. |
+| `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | Restored: after 1 minute, each frame must follow a rewrite. |
 | `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Restored.** The coordinator's dials have their own limit of one per host. It makes 25, for two rounds. |
 | `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Restored.** It runs with both faults, under the same limits. With slow disks the donor keeps its first relay, so only one becomes slow. |
 | `TestIdleRingShrinksAndComesToRest` | Its 10 seeds each have the limit, but the search of 200 for K29 is gone, while the manual still lists K29. | **Restored.** The 10 seeds keep their limits, and the search of 200 is again an expected failure. |
 | `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Restored.** It runs both cases. The original one failed, and needed [two fixes](bug-n448-stale-source.md#with-all-reports-lost). |
 | `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Restored.** It drops nothing, and counts the relays of a requester that coordinates no round. |
-| `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Stricter in the steady state, **weakened** at the start. Keep 50 for those 2 s. |
-| `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | **Weakened,** slightly. Require that counter again. |
+| `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Restored: under 50 in those 2 s. |
+| `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | Restored. |
 | `TestLoadedFleetConvergesSoonAfterAnyHeal` † | 1 s became 3.5 s. | Weaker by design. Needs faster waves after a heal. |
 | `TestTwoHostsConvergeWithinOneWaveOfHealing` † | 1 s became 1.1 s. | Weaker by design, likewise. |
 | `TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail` † | 3 s became 9 s, and links may fail. | Weaker by design. Needs the parent's timeout. |
 | `TestPullFetchesLittleMoreThanWhatWasMissed` | The ratio for a paused tenth is 1.8 instead of 1.5. | Weaker by design. Needs pulls that omit known uncovered records. |
 | `TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight` | One pull became any number, with under 1,000 records and no hashes. | Weaker by design. Needs the replay on direct links. |
-| `TestTreeRepairsItselfAfterLosingRoots` | The tolerance of the copies is 0.02 instead of 0.01. | Weaker by design. Count the way to the root separately. |
+| `TestTreeRepairsItselfAfterLosingRoots` | The tolerance of the copies is 0.02 instead of 0.01. | Restored: 0.01, beyond one copy on each link to the root. |
 | `TestRestartedHostPullsLittleFromABusyRing` | 1 s became 2 s, and the ring first converges. | Weaker by design. Add a restart without that wait. |
 | `TestRestartedHostPullsOnlyWhatItMissed`, `TestReconnectCostFollowsDifference` | Longer waits before the fault. The former allows 10 repeated records instead of 138. | By design. |
 | `TestLateHostDropsOnlySearchesAndOnlyBriefly`, malformed offers | Deleted with their code (`2ea983ac`, `3533aab9`). | Equivalent. |

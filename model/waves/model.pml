@@ -3,12 +3,13 @@
  * Host n is the parent of host n + 1, but each may start waves, as during a split. Each may pull from its parent.
  * A ring is a set of addresses with one record each, and a wave's ID is its ring. Rings only grow, so an
  * index of a host's history is modeled as its ring at that index. Each host has only its newest checkpoint.
+ * With HAS_RESTARTS, the middle host can restart from any earlier prefix of its log, as after a crash or a restore.
  */
 
 #include "../check.pml"
 
 mtype = { wave_not_included, covered_record_not_in_wave, pull_incomplete };
-mtype = { pull_skipped_record, wave_covered_child };
+mtype = { pull_skipped_record, wave_covered_child, restart_lost_record };
 mtype = {
   require_base,             /* A host merges a wave only if it includes the wave's base. */
   restart_chain,            /* A wave inherits only what its own base covers. */
@@ -17,7 +18,10 @@ mtype = {
   record_after_last_page,   /* A pull stores the peer's wave once it has the last page. */
   require_base_in_head,     /* That wave covers the host's earlier changes only if it includes their wave, */
   list_uncovered_spans,     /* and the pulled records only outside the peer's uncovered spans. */
-  reset_on_dropped_records  /* A host that drops records forgets its checkpoints. */
+  reset_on_dropped_records, /* A host that drops records forgets its checkpoints. */
+  log_records_first,        /* The log has a checkpoint only after the records of its wave, */
+  log_uncovered_spans,      /* and with the spans that it does not cover. */
+  end_receipts_with_process /* An index of a history has no meaning in a later process. */
 };
 
 #define HOST_COUNT 3
@@ -38,6 +42,8 @@ typedef Host {
 
 Host hosts[HOST_COUNT];
 byte written;
+/* What a replay of the saved prefix of host 1 yields. */
+byte saved_ring, saved_wave, saved_covered;
 /* The one pull in progress. */
 bool is_pulling, is_in_head;
 byte requester, responder, next_page, described, head, base, base_covered, pulled;
@@ -99,7 +105,9 @@ proctype replicate(byte self) {
   :: d_step { self > 0 -> wave_base = 0; merge_wave(PARENT.wave) }
   :: d_step { self > 0 && CONTAINS(PARENT.wave, 0) -> wave_base = BIT(0); merge_wave(PARENT.wave) }
   :: d_step { self > 0 && CONTAINS(PARENT.wave, 1) -> wave_base = BIT(1); merge_wave(PARENT.wave) }
+#ifndef HAS_RESTARTS
   :: d_step { !is_pulling && self == 1 -> start_pull(0) }
+#endif
   :: d_step { !is_pulling && self == 2 -> start_pull(1) }
   od
 }
@@ -128,6 +136,7 @@ init {
        check_checkpoints()
      }
   :: d_step { is_pulling -> end_pull() }
+#ifndef HAS_RESTARTS
   :: d_step { /* A plan drops the block of the last address on the last host, which closes its links. */
        REMOVE(hosts[2].ring, ADDRESS_COUNT - 1);
        hosts[2].receipt_own = 0; hosts[2].receipt_parent = 0;
@@ -135,5 +144,25 @@ init {
        end_pull();
        check_checkpoints()
      }
+#else
+  :: d_step { /* A sync, or a copy of the disk. */
+       WHEN(IS_ENFORCED(log_records_first)) saved_ring = hosts[1].ring END_WHEN;
+       saved_wave = hosts[1].wave;
+       saved_covered = (IS_ENFORCED(log_uncovered_spans) -> hosts[1].covered | hosts[1].chain : saved_ring)
+     }
+  :: d_step { /* A restart, which closes the host's links. */
+       WHEN(hosts[1].ring != saved_ring) report_event(restart_lost_record) END_WHEN;
+       hosts[1].ring = saved_ring; hosts[1].wave = saved_wave;
+       hosts[1].covered = saved_covered; hosts[1].chain = 0;
+       if
+       :: IS_ENFORCED(end_receipts_with_process) ->
+          hosts[1].receipt_own = 0; hosts[1].receipt_parent = 0;
+          hosts[2].receipt_own = 0; hosts[2].receipt_parent = 0
+       :: else -> hosts[2].receipt_parent = hosts[2].receipt_parent & saved_ring
+       fi;
+       end_pull();
+       check_checkpoints()
+     }
+#endif
   od
 }

@@ -46,6 +46,9 @@ type Checkpoint struct {
 	chain                uint32
 }
 
+// Base returns an earlier wave that the wave includes.
+func (c Checkpoint) Base() WaveID { return c.base }
+
 // CoveredEnd returns an index of the History at which the wave's ring included the whole local ring, or 0.
 func (c Checkpoint) CoveredEnd() uint64 { return c.coveredEnd }
 
@@ -89,6 +92,9 @@ func (h *History) GetNewestCheckpoint() Checkpoint {
 	}
 	return h.checkpoints[len(h.checkpoints)-1]
 }
+
+// ListCheckpoints returns all checkpoints, oldest first. The caller must not modify them.
+func (h *History) ListCheckpoints() []Checkpoint { return h.checkpoints }
 
 // IsAncestor reports whether the wave later is known to include the wave earlier.
 func (h *History) IsAncestor(earlier, later WaveID) bool {

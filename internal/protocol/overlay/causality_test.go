@@ -35,6 +35,7 @@ type causalityRun struct {
 	newestEpochs  map[hostid.Domain]*epoch.Epoch
 	deliveryCount int
 	oracle        checkpoints.Oracle
+	recordedWaves map[replica.WaveID]bool
 }
 
 func (r *causalityRun) captureSnapshot(sender *host) int {
@@ -63,13 +64,16 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	}
 }
 
+// recordWave gives the oracle the ring of a wave that root has just started.
+func (r *causalityRun) recordWave(root *host) {
+	if head := root.waves.head; root.tree.parent == nil && !r.recordedWaves[head] {
+		r.recordedWaves[head] = true
+		r.oracle.RecordRing(root.state)
+	}
+}
+
 // checkCheckpoints checks one host, because each check copies two rings.
 func (r *causalityRun) checkCheckpoints(step int) {
-	for _, current := range r.hosts {
-		if current.tree.parent == nil {
-			r.oracle.RecordRing(current.state.Ring())
-		}
-	}
 	checked := r.hosts[step%len(r.hosts)]
 	require.NoError(r.t, r.oracle.CheckReplica(checked.state), checked.peer.Name)
 }
@@ -136,8 +140,9 @@ func (r *causalityRun) injectFault(target *host) {
 }
 
 func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
-	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}, oracle: checkpoints.Oracle{}}
-	r.handleMessage = r.checkDelivery
+	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
+	r.recordedWaves = map[replica.WaveID]bool{}
+	r.handleMessage, r.finishEvent = r.checkDelivery, r.recordWave
 	for _, first := range r.hosts[0].state.Epochs() {
 		r.newestEpochs[first.Domain] = first
 	}
@@ -184,7 +189,7 @@ func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 	}
 	for _, name := range []string{
 		"messages_held", "deltas_without_base", "pushes_before_genesis", "changes_summarized",
-		"pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
+		"links_grafted", "pulls_stalled", "pulls_canceled", "direct_dials", "duplicate_links",
 		"lazy_pulls", "pushes_without_table", "messages_held_for_epochs",
 		"catch_ups", "ring_comparisons", "waves_started", "waves_replaced_by_pull", "waves_without_base",
 	} {

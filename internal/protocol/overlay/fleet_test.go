@@ -53,6 +53,8 @@ type fleet struct {
 	lastCounter uint32
 	// handleMessage, if not nil, runs for every delivered message.
 	handleMessage func(receiver *host, delivered delivery)
+	// finishEvent runs after each event of a host.
+	finishEvent func(*host)
 }
 
 type delivery struct {
@@ -81,6 +83,7 @@ type host struct {
 // newFleet returns stopped hosts in the sites "a", "b", ... The first three are the seeds.
 func newFleet(t testing.TB, randomSeed uint64, cidr string, siteSizes ...int) *fleet {
 	f := &fleet{t: t, random: rand.New(rand.NewPCG(randomSeed, 0)), block: parseBlock(t, cidr), counters: env.Counters{}, version: replica.MaxVersion}
+	f.finishEvent = func(*host) {}
 	f.network = network.New(&f.scheduler, f.random, siteDelay, interSiteDelay)
 	for siteIndex, size := range siteSizes {
 		for range size {
@@ -136,7 +139,7 @@ func (f *fleet) listSeeds() (endpoints []string) {
 
 func (f *fleet) startHosts(hosts ...*host) {
 	for _, h := range hosts {
-		h.loop, h.isRunning = clock.NewLoop(&f.scheduler, 1, func() {}), true
+		h.loop, h.isRunning = clock.NewLoop(&f.scheduler, 1, func() { f.finishEvent(h) }), true
 		environment := &env.Environment{
 			Loop: h.loop, Random: f.random, Log: env.NewLog(&h.disk), Counters: f.counters,
 			Logger: slog.New(slog.NewTextHandler(&h.logOutput, nil)),

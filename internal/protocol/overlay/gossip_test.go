@@ -114,7 +114,8 @@ func TestPushesStayWithinBudgets(t *testing.T) {
 	assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes+f.network.Path("b", "a").Sent.Bytes-before)/loadSeconds, 20_000)
 
 	const loadDuration = 4 * time.Second
-	f.runGrants(2000, 2*time.Second)
+	start := f.measureTraffic(func() { f.runGrants(2000, 2*time.Second) })
+	assert.Less(t, int(start.Frames)/hostCount/2, 50, "frames per host and second")
 	burst := f.measureTraffic(func() { f.runGrants(2000, loadDuration) })
 	assert.Less(t, int(burst.Frames)/hostCount/int(loadDuration.Seconds()), 7, "the frames per host and second must not follow the grant rate")
 	f.runUntil(3*time.Second, "convergence after the burst", f.isConverged)

@@ -18,14 +18,27 @@ import (
 // maxRecordDelay is the time in which a record reaches every host under load, also after a heal.
 const maxRecordDelay = 3500 * time.Millisecond
 
-// measureCopies returns how often the average host is sent each record, on its way up or in a wave.
+// measureCopies returns how often the average host is sent each record, apart from once on each link to the root.
 func (f *fleet) measureCopies() float64 {
 	const grantsPerSecond = 200
 	before := f.counters["overlay.records_pushed"]
-	f.runGrants(grantsPerSecond, time.Second)
+	for range grantsPerSecond {
+		author := f.pickHost()
+		f.writeRecords(author, 1)
+		before += uint64(f.countAncestors(author))
+		f.runFor(time.Second / grantsPerSecond)
+	}
 	f.runUntil(3*time.Second, "convergence", f.isConverged)
 	f.runFor(time.Second)
 	return float64(f.counters["overlay.records_pushed"]-before) / float64(grantsPerSecond*len(f.listRunning()))
+}
+
+func (f *fleet) countAncestors(descendant *host) int {
+	if descendant.tree.parent == nil {
+		return 0
+	}
+	index := slices.IndexFunc(f.hosts, func(other *host) bool { return other.peer.Node == descendant.tree.parent.peer.Node })
+	return 1 + f.countAncestors(f.hosts[index])
 }
 
 func (f *fleet) findRoot() *host {
@@ -35,7 +48,7 @@ func (f *fleet) findRoot() *host {
 func TestEachRecordReachesEachHostAboutOnce(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
-	assert.InDelta(t, 1, f.measureCopies(), 0.03)
+	assert.InDelta(t, 1, f.measureCopies(), 0.01)
 	f.runFor(settleTime)
 	assert.Zero(t, f.countPulls())
 }
@@ -48,7 +61,7 @@ func TestTreeRepairsItselfAfterLosingRoots(t *testing.T) {
 		f.killHosts(root)
 		f.runFor(settleTime)
 		f.hosts = f.listRunning()
-		require.InDelta(t, 1, f.measureCopies(), 0.02)
+		require.InDelta(t, 1, f.measureCopies(), 0.01)
 	}
 }
 

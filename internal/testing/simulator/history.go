@@ -22,6 +22,8 @@ type history struct {
 	epochs  map[epochKey][]byte
 	members map[epoch.Member]*epoch.Member
 	waves   checkpoints.Oracle
+	// ringAnswers holds the answers that a host has received with their senders' rings.
+	ringAnswers map[relayedAnswer]bool
 }
 
 type epochKey struct {
@@ -38,11 +40,12 @@ type observation struct {
 
 func newHistory(blockSize uint32) history {
 	return history{
-		waves:   checkpoints.Oracle{},
 		ring:    ring.New(blockSize),
 		records: make(map[ring.Version]ring.Records),
 		epochs:  make(map[epochKey][]byte),
 		members: make(map[epoch.Member]*epoch.Member),
+
+		ringAnswers: make(map[relayedAnswer]bool),
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"ringlet/internal/core/epoch"
 )
 
-// checkReplica checks the ring and its newest checkpoint, if either has changed.
+// checkReplica checks the ring and its checkpoints, if it or the newest of them has changed.
 func (h *Host) checkReplica() {
 	c, local := h.cluster, h.Node.Replica.Ring()
 	checkpoint := h.Node.Replica.History().GetNewestCheckpoint()

@@ -30,6 +30,8 @@ type sentMessage struct {
 	isFlood  bool
 	// state is nil for a kind that is not causal.
 	state *replicaState
+	// ringAnswers holds the answers of a batch that travels with its sender's ring.
+	ringAnswers []relayedAnswer
 }
 
 // CountFloods returns the number of broadcasts and multicasts so far whose Message.Type is messageType.
@@ -89,11 +91,10 @@ func (i *interceptor) recordMessage(destination any, kind messaging.Kind, body a
 	c := i.host.cluster
 	index := len(c.messages)
 	_, isUnicast := destination.(hostid.Node)
-	sent := sentMessage{from: i.host, bodyType: reflect.Indirect(reflect.ValueOf(body)).Type(), isFlood: !isUnicast}
-	if local := i.host.Node.Replica; kind.NeedsOnlyEpochs() {
-		sent.state = &replicaState{hasGenesis: true, flags: local.Version().Flags(), epochs: messaging.SelectEpochs(kind, i.host.Node.Peer(), local.AllEpochs())}
-	} else if kind.IsCausal() {
-		sent.state = i.host.captureState()
+	value := reflect.Indirect(reflect.ValueOf(body))
+	sent := sentMessage{
+		from: i.host, bodyType: value.Type(), isFlood: !isUnicast,
+		state: i.host.captureRequiredState(kind, value), ringAnswers: i.host.checkAnswerBatch(kind, value),
 	}
 	c.messages = append(c.messages, sent)
 	if c.isTracing() {
@@ -114,6 +115,10 @@ func (i *interceptor) SetHandler(kind messaging.Kind, handler messaging.Handler)
 		sent := c.messages[index]
 		if missing := h.findMissingState(sent.state); missing != "" {
 			c.ReportViolation(Causality, "%s received message #%d (%s) without %s, which its sender %s had", h, index, sent.bodyType, missing, sent.from)
+		}
+		for _, answer := range sent.ringAnswers {
+			answer.relay = h
+			c.history.ringAnswers[answer] = true
 		}
 		runHandler := func() {
 			if c.isTracing() {

@@ -29,6 +29,23 @@ func startDepots(t *testing.T, depotCount int) (cluster *simulator.Cluster, depo
 	return cluster, depots
 }
 
+// requireSilenceApartFromRewrites requires that, from delay on, each frame follows a rewrite within 7 s,
+// which is one wave and one lazy summary. The recipients of exports rewrite their ranges about a minute later.
+func requireSilenceApartFromRewrites(t *testing.T, cluster *simulator.Cluster, delay time.Duration) {
+	start, rewrittenAt, rewrittenCount := cluster.Now(), cluster.Now(), uint64(0)
+	for cluster.Now() < start+2*delay {
+		frameCount := cluster.Network.Sent.Frames
+		cluster.RunFor(500 * time.Millisecond)
+		if count := cluster.SumCounters()["ownership.ranges_rewritten"]; count != rewrittenCount {
+			rewrittenAt, rewrittenCount = cluster.Now(), count
+		}
+		if cluster.Now() > start+delay && cluster.Network.Sent.Frames != frameCount {
+			require.LessOrEqual(t, cluster.Now()-rewrittenAt, 7*time.Second, "frames after %v", cluster.Now()-start)
+		}
+	}
+	require.True(t, cluster.WaitForQuiescence(0))
+}
+
 func TestDepotsRecoverAfterAllLinksWereCut(t *testing.T) {
 	cluster, depots := startDepots(t, 100)
 	for _, depot := range depots {
@@ -39,8 +56,7 @@ func TestDepotsRecoverAfterAllLinksWereCut(t *testing.T) {
 	before := cluster.Network.Sent
 	cluster.Heal()
 	cluster.RequireConvergence(30 * time.Second)
-	// The recipients of the exports after the heal rewrite their ranges about a minute later.
-	require.True(t, cluster.WaitForQuiescence(2*time.Minute))
+	requireSilenceApartFromRewrites(t, cluster, time.Minute)
 	traffic := cluster.Network.Sent.Subtract(before)
 	require.Less(t, int(traffic.Bytes)/len(depots), 6*depotKilobitsPerSecond*1000/8, "expected under 6 s of each link")
 
