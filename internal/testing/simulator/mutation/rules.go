@@ -95,7 +95,7 @@ var Mutations = []Mutation{
 		Edit{"core/epoch/voters.go", "}) > len(v)", "}) >= len(v)"}),
 	removeRule("paxos-ignores-accepted-value",
 		returnEarly("core/paxos/proposer.go", "HasValue() bool", "false")),
-	removeTestedRule("paxos-ignores-promise", Test{"internal/core/paxos", "TestAcceptorRefusesLowerBallot"},
+	removeRule("paxos-ignores-promise",
 		Edit{"core/paxos/acceptor.go", "ballot.Compare(a.Promised) < 0", "false"}),
 	removeRule("init-without-every-seed",
 		returnEarly("protocol/bootstrap/init.go", "includesEveryAcceptor(nodes paxos.NodeSet) bool", "len(nodes) > 0")),

@@ -43,7 +43,7 @@ var membershipMutations = []Mutation{
 		Edit{"protocol/overlay/seeds.go", "s.state.CountMembers() > 0 ||", "s.getCluster() != 0 ||"}),
 	removeRule("decide-export-that-its-author-lacks",
 		Edit{"protocol/membership/reportedexports.go", "if message.HasExportTokens {", "if false {"}),
-	removeTestedRule("omit-pending-export", Test{"internal/protocol/membership", "TestRoundOmitsOnlyAnExport"},
+	removeRule("omit-pending-export",
 		Edit{"protocol/membership/reportedexports.go", "= message.ExportTokens", "= nil"}),
 	removeTestedRule("omitted-export-stays-stored", Test{"internal/core/epoch", "TestReleaseAndOmittedExport"},
 		Edit{"core/epoch/successor.go", " || poll.HasOmittedExport", ""}),

@@ -81,6 +81,7 @@ func drawProfile(seed uint64) profile {
 			p.actions = append(p.actions, slices.Repeat([]action{candidate}, candidate.weight*(1+len(p.actions)/64))...)
 		}
 	}
+	p.drawQuorumActions()
 	return p
 }
 

@@ -35,7 +35,7 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	summary := Campaign{FirstSeed: 1, SeedCount: 1500, MaxFailureCount: 5}.Run()
 	require.Empty(t, summary.Failures, "replay a seed with: go run ./tools/simulate trace SEED")
 	expectedNames := slices.Concat(rarePaths, triggerCounters)
-	for _, known := range slices.Concat(allActions, identityFaults) {
+	for _, known := range slices.Concat(allActions, quorumActions, identityFaults) {
 		expectedNames = append(expectedNames, known.name)
 	}
 	for _, name := range expectedNames {
