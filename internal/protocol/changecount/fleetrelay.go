@@ -41,7 +41,10 @@ func newFleetRelay(table *Table) *fleetRelay {
 	return r
 }
 
-func (r *fleetRelay) isNeeded() bool { return !r.table.state.Supports(replica.FeatureRecordedCounts) }
+// isNeeded is false before the genesis, while every host counts as being at version 4.
+func (r *fleetRelay) isNeeded() bool {
+	return r.table.state.Genesis() != nil && !r.table.state.Supports(replica.FeatureRecordedCounts)
+}
 
 // scheduleOwnCount covers neighbors that fail or are restored together with this host.
 func (r *fleetRelay) scheduleOwnCount() {

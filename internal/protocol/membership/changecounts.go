@@ -15,6 +15,10 @@ import (
 const (
 	// countRelayDelay is how long a voter waits for an export to reach the ring, where it proves itself.
 	countRelayDelay = 300 * time.Millisecond
+	// In a site of over maxSmallSiteSize members a voter's neighbors are rarely the author's
+	// witnesses, so it waits for slowWaveDelay. Otherwise every export under load would cause a relay.
+	maxSmallSiteSize = 2 * epoch.MaxVoterCount
+	slowWaveDelay    = 5 * time.Second
 	// A host requests a round within countRoundDelayPerMember for each member of the fleet after a change.
 	// minCountRoundDelay lets a burst end first, whose orders would wait for the round's syncs.
 	countRoundDelayPerMember = 100 * time.Millisecond
@@ -57,7 +61,11 @@ func (p *process) scheduleCountRelay(write quorumWrite) {
 	if p.changeCounts == nil || write.ChangeCount == 0 || len(write.Exports) == 0 {
 		return
 	}
-	p.environment.AfterFunc(countRelayDelay, func() {
+	delay, newest := countRelayDelay, p.replica.Epoch(write.Exports[0].Author.Domain)
+	if p.replica.Supports(replica.FeatureWaves) && len(newest.Members) > maxSmallSiteSize {
+		delay = slowWaveDelay
+	}
+	p.environment.AfterFunc(delay, func() {
 		if !includesRecords(p.replica.Ring(), write.Exports) {
 			p.changeCounts.RelayCount(write.Exports[0].Author.Node, write.ChangeCount)
 		}

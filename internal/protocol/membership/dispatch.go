@@ -81,11 +81,12 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 
 func (m *Membership) handleWriteAcknowledgement(from hostid.Node, message *writeAcknowledgement) error {
 	for _, next := range append([]writeAcknowledgement{*message}, message.Others...) {
+		m.relay.recordAcknowledgement(&next)
 		switch newest := m.replica.Epoch(next.Header.Domain); {
 		case !m.isRunning() || m.domains.findCurrentDomain(next.Header) == nil:
 		case next.Sender != m.self.Node:
 			next.Others = nil
-			m.acknowledgements.relayAcknowledgement(next, newest)
+			m.relay.relayAcknowledgement(next, newest)
 		case next.Header.Domain == m.identity.ID.Domain:
 			m.admission.recordAdmissionAcknowledgement(&next, newest)
 			m.exports.recordExportAcknowledgement(from, &next, newest)

@@ -42,7 +42,9 @@ func BenchmarkLargeSite(b *testing.B) {
 		}
 		return f.measureUntil(b, func() bool { return len(getEpoch(f.site[0]).ListActiveNodes()) == len(f.site) })
 	})
-	f.printCosts("joins for a minute (p99)", func() time.Duration { return f.joinWhileHostsDie(b, len(f.site)*8/25) })
+	if !testing.Short() {
+		f.printCosts("joins for a minute (p99)", func() time.Duration { return f.joinWhileHostsDie(b, len(f.site)*8/25) })
+	}
 }
 
 // hostCost is what one operation has cost one host.

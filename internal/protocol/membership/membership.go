@@ -24,20 +24,20 @@ type Membership struct {
 	process
 	fenceHook FenceHook
 
-	identity         *identityKeeper
-	staleness        *staleDetector
-	admission        *admitter
-	exports          *exporter
-	unreported       *unreportedAddresses
-	leaver           *leaver
-	unreachable      *unreachableReporter
-	founder          *domainFounder
-	freezer          *freezer
-	waitList         *waitList
-	domains          *domainTable
-	machineIDs       *machineIDIndex
-	acknowledgements *acknowledgementRelay
-	releases         *releaser
+	identity    *identityKeeper
+	staleness   *staleDetector
+	admission   *admitter
+	exports     *exporter
+	unreported  *unreportedAddresses
+	leaver      *leaver
+	unreachable *unreachableReporter
+	founder     *domainFounder
+	freezer     *freezer
+	waitList    *waitList
+	domains     *domainTable
+	machineIDs  *machineIDIndex
+	relay       *writeRelay
+	releases    *releaser
 }
 
 // Start begins to join, as self.

@@ -82,6 +82,8 @@ type writeRequest struct {
 	Writes []quorumWrite `cbor:"3,keyasint"`
 	// NeedsRelay asks the receiving voter to pass the request on to the others.
 	NeedsRelay bool `cbor:"5,keyasint,omitempty"`
+	// NeedsOnlyMajority lets that voter omit some. It is set in the first attempt of an export.
+	NeedsOnlyMajority bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (r *writeRequest) checkFields(_ hostid.Node, blockSize uint32) error {

@@ -37,7 +37,8 @@ type round struct {
 	// answered holds the hosts that have answered, and awaited those that probably will.
 	answered, awaited paxos.NodeSet
 	// suspected holds the hosts that a responder has failed to dial, or against which there is evidence.
-	suspected paxos.NodeSet
+	// awaitedUnsuspected is the difference of awaited and suspected.
+	suspected, awaitedUnsuspected paxos.NodeSet
 	// spareVoter counts the acceptances.
 	spareVoter spareVoterCheck
 	// proposal is nil during the poll.
@@ -76,6 +77,7 @@ func (c *coordinator) startRound() {
 		answered: paxos.NodeSet{}, awaited: paxos.NodeSet{}, suspected: paxos.NodeSet{}, startedAt: c.environment.Now(),
 		result: epoch.PollResult{Responders: make(map[hostid.ID]epoch.Responder), Evidence: make(map[hostid.ID]bool)},
 	}
+	r.awaitedUnsuspected = paxos.NodeSet{}
 	r.exports.pendingTokens, r.result.BootTokens = make(map[hostid.ID][]uint64), make(map[hostid.Node]uint64)
 	r.result.ChangeCounts = make(map[hostid.Node]uint64)
 	r.timeout, r.heartbeat = c.newTask(r.handleTimeout), c.newTask(r.sendHeartbeat)
@@ -84,7 +86,8 @@ func (c *coordinator) startRound() {
 	for _, member := range polled.Members {
 		held, hasEvidence := c.scheduler.evidence[member.ID]
 		if hasEvidence {
-			r.result.Evidence[member.ID], r.suspected[member.ID.Node] = true, true
+			r.result.Evidence[member.ID] = true
+			r.suspectNode(member.ID.Node)
 		}
 		if held.isFromHost {
 			r.result.OwnEvidence = append(r.result.OwnEvidence, member.ID)
@@ -126,9 +129,18 @@ func (r *round) hasTimedOut() bool {
 }
 
 func (r *round) awaitNode(node hostid.Node) {
-	if !r.answered[node] {
-		r.awaited[node] = true
+	if r.answered[node] {
+		return
 	}
+	r.awaited[node] = true
+	if !r.suspected[node] {
+		r.awaitedUnsuspected[node] = true
+	}
+}
+
+func (r *round) suspectNode(node hostid.Node) {
+	r.suspected[node] = true
+	delete(r.awaitedUnsuspected, node)
 }
 
 // computeTimeout grows with the latency of the answers. Suspending the slow hosts
@@ -147,12 +159,7 @@ func (r *round) computeTimeout() time.Duration {
 
 // awaitsOnlySuspects reports whether the poll has its quorum and the answer of every unsuspected host.
 func (r *round) awaitsOnlySuspects() bool {
-	for node := range r.awaited {
-		if !r.suspected[node] {
-			return false
-		}
-	}
-	return r.proposal == nil && r.hasQuorum()
+	return len(r.awaitedUnsuspected) == 0 && r.proposal == nil && r.hasQuorum()
 }
 
 // finishPoll runs when a quorum and every awaited host have answered.
@@ -172,8 +179,9 @@ func (r *round) recordAnswer(from hostid.Node, message *answer) {
 	r.coordinator.scheduler.holdEvidence(from, message.Abandoned)
 	r.answered[from], r.result.BootTokens[from] = true, message.BootToken
 	delete(r.awaited, from)
+	delete(r.awaitedUnsuspected, from)
 	for _, node := range message.Suspects {
-		r.suspected[node] = true
+		r.suspectNode(node)
 	}
 	for node, count := range message.ChangeCounts {
 		r.result.ChangeCounts[node] = max(r.result.ChangeCounts[node], count)

@@ -26,6 +26,10 @@ const (
 	// up to maxJoinInterval, share one round.
 	joinIntervalPerMember = 5 * time.Millisecond
 	maxJoinInterval       = 2 * time.Second
+	// A round that only a request has caused follows the last epoch after requestIntervalPerMember for each member,
+	// up to maxRequestInterval. Hosts that return together are reported as unreachable until each has been dialed again.
+	requestIntervalPerMember = time.Millisecond
+	maxRequestInterval       = time.Second
 	// obsoletePollCount failed polls end the rounds of an obsolete domain.
 	obsoletePollCount = 8
 	// maxIneffectiveDelay limits the back-off between rounds that change nothing.
@@ -73,10 +77,13 @@ type scheduler struct {
 // epochState is the part of a scheduler that each epoch resets.
 type epochState struct {
 	isRequested bool
+	// hasAdmission means that this voter has stored an admission.
+	hasAdmission bool
 	// hasOnlyJoins means that the newest epoch has added active members, and changed nothing else.
 	hasOnlyJoins bool
 	// nextJoinRoundAt is the earliest time for a round that only joins have caused.
-	nextJoinRoundAt time.Duration
+	// nextRequestedRoundAt is the same for a request.
+	nextJoinRoundAt, nextRequestedRoundAt time.Duration
 	// gapVoter, if not zero, has requested a round in which it closes a gap.
 	gapVoter hostid.Node
 	// highestBallot is the last of the pollCount ballots seen under the newest epoch.
@@ -108,10 +115,10 @@ func (s *scheduler) findRoundReason() roundReason {
 	switch {
 	case newest.NeedsFollowUp && !s.hasOnlyJoins:
 		return reasonFollowUp
-	case s.isRequested:
-		return reasonRequest
 	case len(s.evidence) > 0:
 		return reasonEvidence
+	case s.isRequested && !hasUnblockedMember(newest):
+		return reasonRequest
 	case s.voter.holdsUndecidedValue():
 		return reasonUndecided
 	case s.machineIDs.needsRecording(newest):
@@ -152,7 +159,7 @@ func (s *scheduler) hasReclaimableRange() bool {
 	if newest.TakesOverLockedRanges(closures) && (s.releases.hasLockedRange() || s.replica.IsClosed(s.replica.Plan().Domain)) {
 		return true
 	}
-	if !slices.ContainsFunc(state.ListOwners(), newest.IsReclaimable) {
+	if !state.HasOwner(newest.IsReclaimable) {
 		return false
 	}
 	for record := range state.Ranges(state.Span()) {
@@ -205,8 +212,11 @@ func (s *scheduler) scheduleRound() {
 	}
 	newest := s.getNewestEpoch()
 	earliest := max(s.roundExpiry, s.backoffExpiry)
-	if reason == reasonAdmission || reason == reasonHookAnswer {
+	switch reason {
+	case reasonAdmission, reasonHookAnswer:
 		earliest = max(earliest, s.nextJoinRoundAt)
+	case reasonRequest:
+		earliest = max(earliest, s.nextRequestedRoundAt-batchDelay)
 	}
 	delay := batchDelay + max(0, earliest-s.environment.Now())
 	delay += s.scaleTimeout(coordinatorStagger) * time.Duration(newest.Voters.Index(s.self.Node))
@@ -230,6 +240,14 @@ func (s *scheduler) startRoundIfNeeded() {
 func (s *scheduler) requestRound() {
 	s.isRequested = true
 	s.scheduleRound()
+}
+
+// recordAdmission calls resumeRounds unless an earlier admission has had that effect, because findRoundReason reads every owner.
+func (s *scheduler) recordAdmission() {
+	if !s.hasAdmission || s.backoffExpiry != 0 {
+		s.hasAdmission = true
+		s.resumeRounds()
+	}
 }
 
 // resumeRounds ends the back-off after failed rounds.
@@ -270,6 +288,7 @@ func (s *scheduler) resetScheduler(delta *epoch.Delta) {
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
 	interval := min(joinIntervalPerMember*time.Duration(len(newest.Members)), maxJoinInterval)
 	s.epochState = epochState{hasOnlyJoins: delta.HasOnlyJoins(), nextJoinRoundAt: s.environment.Now() + interval}
+	s.nextRequestedRoundAt = s.environment.Now() + min(requestIntervalPerMember*time.Duration(len(newest.Members)), maxRequestInterval)
 	s.slowdown.exponent = max(0, previous.slowdown.exponent-1)
 	if !delta.ChangesNothing() {
 		return

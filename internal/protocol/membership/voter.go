@@ -22,6 +22,7 @@ type voter struct {
 	domainScope
 	scheduler *scheduler
 	identity  *identityKeeper
+	relay     *writeRelay
 
 	vote   vote
 	writes []storedWrite
@@ -63,7 +64,7 @@ func (v *voter) storeWrite(stored storedWrite) bool {
 	v.countEvent("write_stored")
 	v.scheduleCountRelay(stored.Write)
 	if admitted != nil {
-		v.scheduler.resumeRounds()
+		v.scheduler.recordAdmission()
 	}
 	return true
 }
@@ -124,10 +125,7 @@ func (v *voter) storeWrites(from hostid.Node, request *writeRequest) {
 		return
 	}
 	if request.NeedsRelay {
-		// The other voters reply through this host.
-		relayed := *request
-		relayed.NeedsRelay = false
-		v.sendToOtherVoters(messaging.KindWriteRequest, relayed)
+		v.relay.relayRequest(*request, v.getNewestEpoch())
 	}
 	if v.unprunedCount += len(request.Writes); 2*v.unprunedCount >= len(v.writes) {
 		v.pruneWrites()

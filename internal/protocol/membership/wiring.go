@@ -7,6 +7,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/health"
 )
@@ -30,7 +31,10 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	p := &m.process
 	p.isRunning, p.health = m.IsRunning, health.New(environment, network, state, m)
 	p.replies = &replyQueue{process: p, syncLog: syncLog}
-	m.acknowledgements = &acknowledgementRelay{process: p, held: make(map[relayedRequest]*heldAcknowledgements)}
+	m.relay = &writeRelay{
+		process: p, held: map[relayedRequest]*heldAcknowledgements{},
+		unansweredCounts: map[hostid.Node]int{}, acknowledged: map[relayedRequest]paxos.NodeSet{},
+	}
 	m.unreported = &unreportedAddresses{process: p}
 	*m.identity = identityKeeper{process: p, staleness: m.staleness, exports: m.exports, unreported: m.unreported}
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}
@@ -65,7 +69,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 		hook:        new(hookCaller),
 	}
 	scope := domainScope{&m.process, id}
-	*d.voter = voter{domainScope: scope, identity: m.identity, scheduler: d.scheduler}
+	*d.voter = voter{domainScope: scope, identity: m.identity, scheduler: d.scheduler, relay: m.relay}
 	*d.responder = responder{domainScope: scope, waves: make(map[waveID]*wave), identity: m.identity, voter: d.voter, scheduler: d.scheduler, unreported: m.unreported}
 	*d.scheduler = scheduler{domainScope: scope, freezer: m.freezer, voter: d.voter, coordinator: d.coordinator, notices: d.notices, machineIDs: m.machineIDs}
 	*d.coordinator = coordinator{domainScope: scope, scheduler: d.scheduler, voter: d.voter}

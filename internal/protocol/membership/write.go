@@ -41,6 +41,8 @@ func (w *pendingWrite) isForOtherEpoch(newest *epoch.Epoch) bool {
 func (k *identityKeeper) sendWrites(relay hostid.Node, newest *epoch.Epoch, isRepeat bool, writes ...quorumWrite) {
 	for batch := range slices.Chunk(writes, maxWritesPerRequest) {
 		request := writeRequest{Header: createHeader(newest), Sender: k.ID, Writes: batch, NeedsRelay: true}
+		// The first voters must know of an admission, because they start its round and call the fence hook.
+		request.NeedsOnlyMajority = !isRepeat && batch[0].Admission == nil
 		k.health.SendAttempt([]hostid.Node{relay}, isRepeat, messaging.KindWriteRequest, request)
 	}
 }

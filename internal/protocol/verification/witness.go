@@ -96,7 +96,7 @@ func (v *Verifier) hasUptime(uptime time.Duration) bool {
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.
 func (v *Verifier) isAdmitted(node hostid.Node) bool {
-	return v.state.HasPeer(node) || slices.ContainsFunc(v.state.Ring().ListOwners(), func(owner hostid.ID) bool { return owner.Node == node })
+	return v.state.HasPeer(node) || v.state.Ring().HasOwner(func(owner hostid.ID) bool { return owner.Node == node })
 }
 
 // collectOtherMemberSites returns the site of every other node that has an unfenced row.
