@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,11 +61,17 @@ func TestSpaceReturnsAlthoughAHostDiesInEveryRound(t *testing.T) {
 	s.RunFor(promisedTimeout)
 	observer, startedAt := hosts[0], s.Now()
 	var victimIDs []hostid.ID
+	// The observer may get an epoch only after the next poll has begun.
+	getNewestNumber := func() uint32 {
+		return getEpochNumber(slices.MaxFunc(hosts, func(first, second *host) int {
+			return cmp.Compare(getEpochNumber(first), getEpochNumber(second))
+		}))
+	}
 	for _, victim := range hosts[1 : 1+deathCount] {
-		number := getEpochNumber(observer)
+		number := getNewestNumber()
 		victimIDs = append(victimIDs, victim.ID())
 		victim.Destroy()
-		s.waitUntil("a round is decided", func() bool { return getEpochNumber(observer) > number })
+		s.waitUntil("a round is decided", func() bool { return getNewestNumber() > number })
 	}
 	s.Greater(s.Now()-startedAt, promisedTimeout)
 	for _, id := range victimIDs[:deathCount/2] {
