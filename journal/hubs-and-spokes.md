@@ -57,7 +57,6 @@ A waiting host has no member tables, so it cannot know the hubs. Always redirect
 
 ## Not done
 
-- Each new host of a depot fetches the state over its link: [N444](bug-n444-depot-fetches-per-host.md).
 - Split reports and messages for other kinds still cost more with each site, and an outage of all depots floods six reports for each.
 - A unicast between two spokes fails while the relay cannot reach the target, even if the sender could.
 - Donors and voters in a hub dial a depot's hosts directly, at about 5 kB a handshake. Sending those messages through the uplink would avoid that.

@@ -54,7 +54,7 @@ type handshaker struct {
 func (h *handshaker) sendDialerHello(l *link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.purpose, l.peer.Node, l.dialID, l.redirectKey
-	request.HasFailedRedirect, request.IsUnsynced = l.hasFailedRedirect, l.isUnsynced
+	request.HasFailedRedirect, request.RefusesSpokeRedirect, request.IsUnsynced = l.hasFailedRedirect, l.refusesSpokeRedirect, l.isUnsynced
 	if l.purpose == purposeStanding {
 		request.Purpose, request.IsStanding = purposeDirect, true
 	}
@@ -93,6 +93,7 @@ func (h *hello) checkFields() error {
 // refusal from its own point of view. An older daemon gets only the reason.
 func (h *handshaker) acceptLink(l *link, request *hello) error {
 	l.endpoint, l.dialID, l.hasFailedRedirect = request.Peer.Endpoint, request.DialID, request.HasFailedRedirect
+	l.refusesSpokeRedirect = request.RefusesSpokeRedirect
 	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, h.state.Version()); err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (h *handshaker) acceptLink(l *link, request *hello) error {
 		return nil
 	}
 	reply := h.buildHello()
-	reply.IsFull, reply.Redirect = h.checkCapacity(request)
+	reply.IsFull, reply.Redirect = h.checkCapacity(l, request)
 	l.announcedCluster = reply.Cluster
 	// A rebooted member may be looking for its original, which must answer even if its disk has failed. The reply promises nothing.
 	l.isUnsynced = request.Purpose == purposeProbe && request.Cluster != 0 && !request.Boot.IsConfirmed()
@@ -179,7 +180,7 @@ func (h *handshaker) checkCompatibility(remote *hello) error {
 // checkCapacity limits inbound gossip links. A full host redirects a link of
 // purposeSeed to one of the hosts that occupy its capacity, so these links form
 // a tree of logarithmic depth below each seed.
-func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string) {
+func (h *handshaker) checkCapacity(l *link, request *hello) (isFull bool, redirect string) {
 	if request.IsStanding {
 		return len(filterLinks(h.links.standing, func(l *link) bool { return l.isInbound })) >= maxInboundStandingCount, ""
 	}
@@ -193,7 +194,11 @@ func (h *handshaker) checkCapacity(request *hello) (isFull bool, redirect string
 	case purposeJoiner:
 		isFull = len(accepted) >= maxInboundJoinerCount
 	default:
-		redirect = h.selectRedirect(request, accepted)
+		if h.needsSpokeRedirect(l, request.Peer, request.Cluster != 0) && len(accepted) < maxInboundSpokeCount {
+			redirect = h.links.selectSpokeRedirect(request.Peer)
+		} else {
+			redirect = h.selectRedirect(request, accepted)
+		}
 		isFull = redirect != ""
 	}
 	if isFull {

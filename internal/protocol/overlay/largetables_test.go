@@ -28,10 +28,10 @@ func (f *fleet) drawLargeTable(memberCount int) *epoch.Epoch {
 	return epoch.NewFirst(largeDomain, "a", members, nil)
 }
 
-// startLargeCluster returns 4 hosts with a table of 8,000 further members, among which 20,000 grants have moved.
-func startLargeCluster(t *testing.T) *fleet {
+// startLargeCluster returns 4 hosts with a table of memberCount further members, among which 20,000 grants have moved.
+func startLargeCluster(t *testing.T, memberCount int) *fleet {
 	f := startCluster(t, 1, fleetCIDR, 4)
-	table := f.drawLargeTable(8000)
+	table := f.drawLargeTable(memberCount)
 	f.storeEpoch(f.hosts[0], table)
 	records := f.generateRecords(f.hosts[0], 20_000)
 	for index := range records {
@@ -50,7 +50,7 @@ func listRanges(holder *host) ring.Records {
 
 func TestPagesOfALargeFleetReferToItsMemberTables(t *testing.T) {
 	t.Parallel()
-	f := startLargeCluster(t)
+	f := startLargeCluster(t, 8000)
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
 	traffic := f.measureTraffic(func() { f.runUntil(time.Minute, "the joiner has the state", f.isConverged) })
@@ -67,7 +67,7 @@ func TestPagesOfALargeFleetReferToItsMemberTables(t *testing.T) {
 
 func TestSnapshotOfALargeFleetRefersToItsMemberTables(t *testing.T) {
 	t.Parallel()
-	holder := startLargeCluster(t).hosts[1]
+	holder := startLargeCluster(t, 8000).hosts[1]
 	restored, byteCount := replica.New(holder.block, nil), 0
 	holder.state.EmitSnapshot(func(kind env.EntryKind, payload []byte) {
 		byteCount += len(payload)
@@ -79,7 +79,7 @@ func TestSnapshotOfALargeFleetRefersToItsMemberTables(t *testing.T) {
 
 func TestCatchUpCompletesIfThePeerHasAnotherTableUnderTheSameNumber(t *testing.T) {
 	t.Parallel()
-	f := startLargeCluster(t)
+	f := startLargeCluster(t, 8000)
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
 	require.NoError(t, joiner.state.StoreGenesis(f.hosts[0].state.Genesis(), replica.Local))
@@ -90,7 +90,7 @@ func TestCatchUpCompletesIfThePeerHasAnotherTableUnderTheSameNumber(t *testing.T
 
 func TestNewHostOnAThinLinkAsksOnePeerForTheMemberTables(t *testing.T) {
 	t.Parallel()
-	f := startLargeCluster(t)
+	f := startLargeCluster(t, 8000)
 	f.network.AddDepot("b", depotKilobitsPerSecond)
 	previousCount := f.counters["overlay.epoch_queries"]
 	f.startHosts(f.addHost("b"))

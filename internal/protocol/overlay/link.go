@@ -20,6 +20,8 @@ const (
 	// but no frames, as when its disk hangs.
 	handshakeTimeout = env.IdleTimeout
 	answerTimeout    = 15 * time.Second
+	// remoteEpochTimeout applies to a query for epochs between sites. It covers maxAnswerEpochBytes at 256 kbit/s.
+	remoteEpochTimeout = 2 * time.Minute
 )
 
 var (
@@ -38,8 +40,8 @@ type link struct {
 	dialID env.LinkID
 	// redirectKey is that of a dial's hello.
 	redirectKey uint64
-	// hasFailedRedirect is that of the dialer's hello.
-	hasFailedRedirect bool
+	// hasFailedRedirect and refusesSpokeRedirect are those of the dialer's hello.
+	hasFailedRedirect, refusesSpokeRedirect bool
 	// peer has only the expected Node, if any, before the handshake.
 	peer        messaging.Peer
 	peerCluster replica.ClusterID
@@ -301,9 +303,13 @@ func (t *linkTable) expireLinks() {
 		return now >= deadline
 	}
 	for _, l := range t.listAll() {
+		epochTimeout := answerTimeout
+		if l.peer.Site != t.self.Site {
+			epochTimeout = remoteEpochTimeout
+		}
 		switch {
 		case !l.isEstablished && hasExpired(l.openedAt+handshakeTimeout),
-			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+answerTimeout),
+			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+epochTimeout),
 			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
 			t.countEvent("overlay.links_timed_out")
 			t.failLink(l, errTimeout)

@@ -160,6 +160,8 @@ func (o *Overlay) handleChange(change replica.Change) {
 	if change.Genesis != nil {
 		o.links.refuseForeignLinks()
 		o.links.storeDeferredPreambles()
+		// The member tables arrive later in the same event.
+		o.environment.Post(o.links.releaseSpokeLinks)
 	}
 	if change.Flags != 0 {
 		o.links.refuseOlderDaemons()

@@ -41,7 +41,7 @@ func (s *seedLinks) ProbeSeeds(done func([]messaging.SeedResult)) {
 }
 
 func (s *seedLinks) probeSeed(endpoint string, done func(messaging.SeedResult)) {
-	s.dialSeed(endpoint, purposeProbe, 0, func(dialed seedDial) {
+	s.dialSeed(endpoint, purposeProbe, nil, func(dialed seedDial) {
 		result := messaging.SeedResult{Endpoint: endpoint}
 		if dialed.reply != nil {
 			result.Peer, result.HasCluster = dialed.reply.Peer, dialed.reply.Cluster != 0

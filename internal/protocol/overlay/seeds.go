@@ -201,7 +201,7 @@ func (s *seedLinks) openPath(path *seed) {
 func (s *seedLinks) followPath(path *seed) {
 	path.isDialing, path.dialedAt = true, s.environment.Now()
 	path.retryAt = path.dialedAt + s.environment.AddJitter(redialInterval)
-	s.dialSeed(path.endpoint, purposeSeed, path.redirectKey, func(result seedDial) {
+	s.dialSeed(path.endpoint, purposeSeed, path, func(result seedDial) {
 		switch {
 		case result.wasNeighbor && s.links.findGossipLink(path.parent) != nil:
 			path.isConfirmed = true
@@ -223,8 +223,8 @@ func (s *seedLinks) followPath(path *seed) {
 	})
 }
 
-// dialSeed dials seedEndpoint, follows its redirects, and calls done once.
-func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, redirectKey uint64, done func(seedDial)) {
+// dialSeed dials seedEndpoint, follows its redirects, and calls done once. path may be nil.
+func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, path *seed, done func(seedDial)) {
 	var dialEndpoint func(endpoint string, redirectCount int)
 	dialEndpoint = func(endpoint string, redirectCount int) {
 		index := slices.IndexFunc(s.links.neighbors, func(peer messaging.Peer) bool { return peer.Endpoint == endpoint })
@@ -243,14 +243,18 @@ func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, redirectKey ui
 				s.countEvent("overlay.redirects_failed")
 				if reply == nil && !s.hasFailedRedirect && !isRefusal(err) && !errors.Is(err, errDialCanceled) {
 					s.hasFailedRedirect = true
-					s.dialSeed(seedEndpoint, reason, redirectKey, done)
+					s.dialSeed(seedEndpoint, reason, path, done)
 					return
 				}
 				err = fmt.Errorf("the seed is full and redirected this host to %s: %w", endpoint, err)
 			}
 			done(seedDial{reply: reply, err: err, redirectCount: redirectCount, isAccepted: dial.isAccepted || redirectCount > 0})
 		})
-		dial.redirectKey, dial.hasFailedRedirect = redirectKey, s.hasFailedRedirect
+		dial.hasFailedRedirect = s.hasFailedRedirect
+		if path != nil {
+			dial.redirectKey = path.redirectKey
+			dial.refusesSpokeRedirect = path.failureCount >= maxSpokeRedirectFailureCount && len(s.links.gossip) == 0
+		}
 	}
 	dialEndpoint(seedEndpoint, 0)
 }

@@ -103,7 +103,7 @@ func (s *seedLinks) probeWatchedSeeds() {
 		}
 		name.isProbing = true
 		s.countEvent("overlay.seed_probes")
-		s.dialSeed(name.endpoint, purposeProbe, 0, func(result seedDial) {
+		s.dialSeed(name.endpoint, purposeProbe, nil, func(result seedDial) {
 			if name.node = 0; result.err == nil || errors.Is(result.err, errSelfDial) {
 				name.node, name.lastNode = result.reply.Peer.Node, result.reply.Peer.Node
 			} else if isRefusal(result.err) {

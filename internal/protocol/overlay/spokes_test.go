@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -201,9 +200,5 @@ func TestJoinersOfADepotFetchTheStateOverItsLinkOnce(t *testing.T) {
 		f.runUntil(time.Minute, "the joiners have the state", f.isConverged)
 		return f.network.Path("a", "b").Sent.Bytes
 	}
-	var violation error
-	if one, many := measureInboundBytes(1), measureInboundBytes(16); many > 4*one {
-		violation = fmt.Errorf("each joiner fetches the state: 16 receive %d bytes, and one %d", many, one)
-	}
-	knownbug.ExpectFailure(t, "N444", violation, "each joiner fetches the state")
+	assert.LessOrEqual(t, measureInboundBytes(16), 4*measureInboundBytes(1))
 }

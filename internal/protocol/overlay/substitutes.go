@@ -84,7 +84,7 @@ func (s *substituteGateways) handleRequest(from hostid.Node, request *gatewayReq
 		keepLink(node)
 	} else if target := s.drawMember(request.Site); target != nil {
 		s.countEvent("overlay.substitute_dials")
-		s.seeds.dialSeed(target.Endpoint, purposeSeed, 0, func(result seedDial) {
+		s.seeds.dialSeed(target.Endpoint, purposeSeed, nil, func(result seedDial) {
 			if result.err == nil && result.reply.Peer.Node == target.ID.Node {
 				keepLink(target.ID.Node)
 			}

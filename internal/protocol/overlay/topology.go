@@ -314,7 +314,7 @@ func (t *topology) followWalks(current *maintenanceRun) (silentCount int) {
 // An isolated member of a spoke does not, because it is a gateway.
 func (t *topology) followRemoteWalks(current *maintenanceRun, isIsolated, hasFailure bool) {
 	walks, isInHub := t.plan, t.getLayout().IsHub(t.self.Site)
-	if isIsolated && !isInHub && walks.member == nil {
+	if isIsolated && !isInHub && walks.member == nil && !t.seeds.hasSpokeRedirect() {
 		unreachableSites := t.followUplink(current, walks.remoteHubs, hasFailure)
 		current.hasUnreachableSite = current.hasUnreachableSite || len(unreachableSites) > 0
 	}

@@ -82,6 +82,9 @@ type hello struct {
 	// IsUnsynced asks the acceptor to reply without waiting for its log, whose failure would end the link.
 	IsUnsynced bool `cbor:"16,keyasint,omitempty"`
 
+	// RefusesSpokeRedirect exempts the dialer from the redirects of spokeseeds.go.
+	RefusesSpokeRedirect bool `cbor:"24,keyasint,omitempty"`
+
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
 	// CoveringPrefix contains every block of Cluster.
