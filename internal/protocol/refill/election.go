@@ -57,6 +57,8 @@ type election struct {
 	matchmakers, parents []hostid.Node
 	// peers are the roots of domain, and counterparts those of other domains that this host links to.
 	peers, counterparts []hostid.Node
+	// spokeHostCount is, on a root, the number of members of the domains that the totals do not name.
+	spokeHostCount int
 }
 
 // roster caches what one epoch says about matchmaking, so that a new epoch costs no work for the other domains.
@@ -82,7 +84,7 @@ func (e *election) updateRoles() bool {
 	}
 	e.epochs, e.domain, e.hasHierarchy = slices.Clone(e.host.State.Epochs()), domain, hasHierarchy
 	own := e.getRoster(domain)
-	e.role, e.parents, e.peers, e.counterparts = roleNone, nil, nil, nil
+	e.role, e.parents, e.peers, e.counterparts, e.spokeHostCount = roleNone, nil, nil, nil, 0
 	e.matchmakers = rankNodes(own.matchmakers, e.self)
 	index := slices.Index(own.matchmakers, e.self)
 	if index < 0 {
@@ -124,6 +126,11 @@ func (e *election) selectRootsOfOtherDomains(site string) {
 	if !isMeshed && !layout.IsHub(site) {
 		e.role = roleSpoke
 		return
+	}
+	for _, newest := range e.epochs {
+		if !isMeshed && !layout.IsHub(newest.Site) {
+			e.spokeHostCount += len(newest.Members)
+		}
 	}
 	rankings := rankRoots(func(newest *epoch.Epoch) bool { return isMeshed || layout.IsHub(newest.Site) })
 	e.role, e.counterparts = roleRoot, interleaveNodes(rankings, min(max(maxCounterpartCount/(len(rankings)+1), 1), linkCount))

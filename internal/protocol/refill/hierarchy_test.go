@@ -91,3 +91,27 @@ func TestEveryHostKnowsTheSumOfTheDepotsFreeAddresses(t *testing.T) {
 		require.InEpsilon(t, computeMeanFree(depotHosts)*float64(len(depotHosts)), actual, 0.05, "%s", host)
 	}
 }
+
+// The depots have most of the hosts, and join a fleet whose hubs own the whole block. Half of it is then allocated.
+func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
+	t.Parallel()
+	const depotCount, startCount = 50, 2000
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/20", IsLarge: true})
+	for _, site := range []string{"a", "b", "c"} {
+		cluster.AddHosts(site, 3)
+	}
+	cluster.Bootstrap()
+	var depots []*simulator.Host
+	for index := range depotCount {
+		site := fmt.Sprint("depot", index)
+		cluster.Network.AddDepot(site, 512)
+		depots = append(depots, cluster.AddHost(site))
+	}
+	cluster.RunFor(2 * refilltest.SettleTime)
+	for range startCount {
+		depots[min(cluster.Random.IntN(depotCount), cluster.Random.IntN(depotCount))].AllocateNext()
+		cluster.RunFor(5 * time.Millisecond)
+	}
+	require.Less(t, int(cluster.SumCounters()["refill.requests_waited"]), startCount/100)
+	refilltest.RequireQuiescence(t, cluster)
+}

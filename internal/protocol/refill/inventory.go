@@ -166,6 +166,11 @@ func (o siteTotals) sumInventories() (total inventory) {
 	return total
 }
 
+// sumNamed omits the entry for all spokes.
+func (o siteTotals) sumNamed() inventory {
+	return slices.DeleteFunc(slices.Clone(o), func(site inventory) bool { return site.Domain == 0 }).sumInventories()
+}
+
 // computeTargetMean returns the fair number of free addresses per host of site. A
 // site's weight is its addresses in use plus a quarter of an even share for each
 // host, so hosts decide in an empty block and demand in a full one.

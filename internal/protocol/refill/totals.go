@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/transfer"
@@ -57,8 +58,21 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 	return e
 }
 
+// buildSiteTotals adds, on a root, an entry of domain 0 for all spokes. Without it, each would take as much per host
+// as the hubs have, and the first would leave nothing to the others.
 func (e *totalsExchange) buildSiteTotals() siteTotals {
-	return e.sources.buildSiteTotals(e.parents.findCurrentTotals())
+	sites := e.sources.buildSiteTotals(e.parents.findCurrentTotals())
+	named, hostCount := sites.sumNamed(), linkCount*e.topology.spokeHostCount
+	switch {
+	case named.HostCount == 0 || e.host.Pool != block.DefaultPool:
+	case hostCount > 0:
+		heldCount := named.HeldCount * hostCount / named.HostCount
+		sites = append(sites, inventory{HostCount: hostCount, HeldCount: heldCount, FreeCount: linkCount * named.SpokeFreeCount})
+	case sites[0].Domain == 0:
+		// A spoke orders only from the hubs, so the other spokes' surplus must not hide theirs.
+		sites[0].FreeCount = min(sites[0].FreeCount, named.FreeCount*sites[0].HostCount/named.HostCount)
+	}
+	return sites
 }
 
 // selectGroupPublisher returns the publisher whose recipients send the orders with scopeGroup.
@@ -170,7 +184,7 @@ func (e *totalsExchange) storeParentTotals(node hostid.Node, sites siteTotals) b
 		return false
 	}
 	// A spoke takes all hubs together for one site of another domain.
-	current := sites.sumInventories()
+	current := sites.sumNamed()
 	current.Spare = assumeContiguous(current.FreeCount)
 	if e.topology.role == roleLeaf {
 		current.Domain = e.topology.domain
