@@ -70,3 +70,53 @@ func TestChartNamesABadNetworkValue(t *testing.T) {
 		require.Contains(t, strings.ReplaceAll(output, "/", "."), expected, values)
 	}
 }
+
+func formatPoolValues(firstCIDR, secondName, secondCIDR string) string {
+	return "pools: [{name: web, cidrs: [" + firstCIDR + "]}, {name: " + secondName + ", cidrs: [" + secondCIDR + "]}]"
+}
+
+func TestChartNamesAMistypedValue(t *testing.T) {
+	for values, expected := range map[string]string{
+		"cidr: 10.33.0.0/12":      "cidr is 10.33.0.0/12, which has host bits set; its network is 10.32.0.0/12",
+		"cidr: 10.32.0.0/33":      `cidr is "10.32.0.0/33"`,
+		"cidr: 10.320.0.0/12":     `cidr is "10.320.0.0/12"`,
+		"cidr: 10.32.0.0":         "cidr is 10.32.0.0, but needs a prefix length",
+		"gateway: 10.0.0.1":       `gateway is "10.0.0.1"`,
+		"gateway: 10.47.255.255":  `gateway is "10.47.255.255"`,
+		"exclude: [10.32.1.0/33]": `exclude[0] is "10.32.1.0/33"`,
+		"exclude: [10.48.0.0/24]": "exclude[0] is 10.48.0.0/24, which is not inside",
+
+		formatPoolValues("10.32.17.0/22", "db", "10.32.8.0/24"):      "pools[0].cidrs[0] is 10.32.17.0/22, which has host bits",
+		formatPoolValues("10.32.16.0/22", "db", "10.32.316.0/24"):    `pools[1].cidrs[0] is "10.32.316.0/24"`,
+		formatPoolValues("10.32.16.0/22", "db", "10.32.19.0/24"):     `overlaps 10.32.16.0/22 of the pool "web"`,
+		formatPoolValues("10.32.16.0/22", "web", "10.32.8.0/24"):     `pools[1].name repeats "web"`,
+		formatPoolValues("10.32.16.0/22", "default", "10.32.8.0/24"): `pools[1].name is "default", which stands for`,
+
+		"staticAddresses: {shop: [10.32.6.300]}":         "staticAddresses.shop[0]",
+		"staticAddresses: {shop: [10.32.6.1/28]}":        "staticAddresses.shop[0]",
+		"staticAddresses: {shop: [10.32.6.0-10.32.6.9]}": "staticAddresses.shop[0]",
+		`staticAddresses: {shop: ["fd00::/129"]}`:        "staticAddresses.shop[0]",
+
+		"cni: {MTU: 1400}": "MTU",
+		"cni: {mtu: 145}":  "cni.mtu is 145",
+		"maxSurge: 0":      "maxSurge is 0",
+		"peerPort: 6791":   "peerPort and metricsPort are both 6791",
+
+		"monitoring: {manualUrl: https://example.com}":        "manualUrl",
+		"monitoring: {manualURL: example.com/docs}":           "monitoring.manualURL",
+		`monitoring: {manualURL: "https://example.com/#top"}`: "monitoring.manualURL",
+	} {
+		output, err := renderChart(t, values)
+		require.Error(t, err, values)
+		require.Contains(t, output, expected, values)
+	}
+	for _, values := range []string{
+		"{cidr: 240.0.0.0/8, gateway: 240.255.255.254, exclude: [240.255.255.0/25, 240.0.0.9/32]}",
+		formatPoolValues("10.32.16.0/22", "db", "10.32.20.0/24, 10.64.0.0/16"),
+		`staticAddresses: {shop: [10.32.6.1, 0.0.0.0/0, "fd00:32::9", "::/0", "fd00:32::/120"]}`,
+		"{cni: {mtu: 9000}, maxSurge: 3, monitoring: {manualURL: 'https://example.com:8443/docs/', dashboardLabels: null}}",
+	} {
+		output, err := renderChart(t, values)
+		require.NoError(t, err, output)
+	}
+}

@@ -55,7 +55,7 @@ type Watcher struct {
 	policy atomic.Pointer[Policy]
 	// isPolicyNew is true from a change of policy to the next call of TakeChange.
 	isPolicyNew atomic.Bool
-	// additionNotice, if not nil, says why the plan lacks a declared pool.
+	// additionNotice, if not nil, has a line for each declared CIDR that the plan lacks.
 	additionNotice atomic.Pointer[string]
 }
 
@@ -123,7 +123,7 @@ func (w *Watcher) SavePolicy() error {
 // TakeChange reports whether the policy has changed since the last call.
 func (w *Watcher) TakeChange() bool { return w != nil && w.isPolicyNew.Swap(false) }
 
-// GetNotice returns a line for `ringlet status` while this node fails to add a declared pool, and otherwise "".
+// GetNotice returns a line for `ringlet status` about each declared CIDR that this node fails to add.
 func (w *Watcher) GetNotice() string {
 	if w == nil {
 		return ""
@@ -235,6 +235,6 @@ func (w *Watcher) addPools(ctx context.Context, requests []api.PoolAddition) {
 	}
 	if len(failures) > 0 {
 		w.Logger.Warn("cannot add the chart's pools", "error", errors.Join(failures...))
-		w.additionNotice.Store(new(failures[0].Error()))
+		w.additionNotice.Store(new(errors.Join(failures...).Error()))
 	}
 }

@@ -1,14 +1,9 @@
 {{- /* BIRD has a DaemonSet of its own, because two of Ringlet's pods share a node during an upgrade, and BIRD needs port 179. */ -}}
 {{- $bgp := (.Values.routing).bgp | default dict }}
 {{- if $bgp.peers }}
-{{- $octet := "(25[0-5]|2[0-4][0-9]|1[0-9][0-9]|[1-9]?[0-9])" }}
-{{- $group := "[0-9a-fA-F]{1,4}" }}
 {{- range $index, $peer := $bgp.peers }}
-  {{- $isIPv4 := regexMatch (printf `^(%s\.){3}%s$` $octet $octet) $peer.address }}
-  {{- $groups := printf "(%s(:%s)*)?" $group $group }}
-  {{- $isShortIPv6 := and (regexMatch (printf "^%s::%s$" $groups $groups) $peer.address) (le (len (regexFindAll $group $peer.address -1)) 7) }}
-  {{- $isIPv6 := or $isShortIPv6 (regexMatch (printf "^(%s:){7}%s$" $group $group) $peer.address) }}
-  {{- if or (regexMatch "^(?i:fe80):" $peer.address) (not (or $isIPv4 $isIPv6 (has $peer.address (list "ipv4-gateway" "ipv6-gateway")))) }}
+  {{- $isAddress := or (include "ringlet.parseIPv4" $peer.address) (include "ringlet.isIPv6" $peer.address) }}
+  {{- if or (regexMatch "^(?i:fe80):" $peer.address) (not (or $isAddress (has $peer.address (list "ipv4-gateway" "ipv6-gateway")))) }}
     {{- fail (printf "routing.bgp.peers[%d].address is %q, but must be ipv4-gateway, ipv6-gateway, or an IP address that is not link-local" $index $peer.address) }}
   {{- end }}
 {{- end }}
