@@ -145,7 +145,6 @@ func (c *Cluster) countUnused(pool string) int {
 			unavailable.Add(offset)
 		}
 	}
-	unavailable.Or(&plan.CollectChangingOffsets().Bitmap)
 	return plan.CollectPoolOffsets(pool).CopyDifference(unavailable).Count()
 }
 

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"net/netip"
+	"slices"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/testing/simulator"
@@ -37,19 +38,53 @@ func (r *run) allocatePoolBurst() {
 	}
 }
 
-// requireFullPools allocates every unused address of each pool on one host that may use it.
+// requireFullPools ends every change of a pool, and then allocates every unused address of each pool on one host.
 func (r *run) requireFullPools(hosts []*simulator.Host) {
+	listPermitted := func(pool block.Pool) []*simulator.Host {
+		return slices.DeleteFunc(slices.Clone(hosts), func(host *simulator.Host) bool { return !pool.PermitsSite(host.Config.Site) })
+	}
+	for _, pool := range hosts[0].Node.Replica.Plan().Pools {
+		if len(listPermitted(pool)) == 0 || (pool.HasState(block.RangeDraining) && r.Random.IntN(4) > 0) {
+			r.finishPoolRemoval(hosts, pool)
+		} else {
+			r.finishPoolAdditions(hosts, pool)
+		}
+	}
+	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	plan := hosts[0].Node.Replica.Plan()
+	if count := plan.CollectChangingOffsets().Count(); count > 0 {
+		r.ReportViolation(simulator.Liveness, "%d addresses are pending or draining after the pools' commands have succeeded", count)
+	}
 	for _, pool := range plan.Pools {
-		var permitted []*simulator.Host
-		for _, host := range hosts {
-			if pool.PermitsSite(host.Config.Site) {
-				permitted = append(permitted, host)
+		r.survivor.Counters.Increment("schedule.pool_filled")
+		r.RequireFullPool(drawElement(r, listPermitted(pool)), pool.Name)
+	}
+}
+
+// finishPoolAdditions repeats `pool add` once for each range of pool that is not active.
+func (r *run) finishPoolAdditions(hosts []*simulator.Host, pool block.Pool) {
+	for _, listed := range pool.Ranges {
+		if listed.State == block.RangeActive {
+			continue
+		}
+		r.survivor.Counters.Increment("schedule.pool_addition_finished")
+		if err := drawElement(r, hosts).AddPool(pool.Name, listed.Prefix.String(), pool.Site).Wait().Err; err != nil {
+			r.ReportViolation(simulator.Liveness, "the healed cluster cannot add %s to pool %q: %v", listed.Prefix, pool.Name, err)
+		}
+	}
+}
+
+// finishPoolRemoval ends the containers of pool, and runs `pool remove` once.
+func (r *run) finishPoolRemoval(hosts []*simulator.Host, pool block.Pool) {
+	for _, host := range hosts {
+		for _, id := range host.ListContainers() {
+			if allocation, _ := host.Node.Allocator.LookupID(id); allocation.Pool == pool.Name {
+				host.Release(id).Wait()
 			}
 		}
-		if len(permitted) > 0 && pool.HasState(block.RangeActive) {
-			r.survivor.Counters.Increment("schedule.pool_filled")
-			r.RequireFullPool(drawElement(r, permitted), pool.Name)
-		}
+	}
+	r.survivor.Counters.Increment("schedule.pool_removal_finished")
+	if err := drawElement(r, hosts).RemovePool(pool.Name).Wait().Err; err != nil {
+		r.ReportViolation(simulator.Liveness, "the healed cluster cannot remove pool %q: %v", pool.Name, err)
 	}
 }
