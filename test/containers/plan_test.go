@@ -43,7 +43,7 @@ func parseInterfaceAddresses(output string) (addresses []netip.Addr) {
 }
 
 func (r *recorder) startContainer(local *routedHost, flags ...string) (started podmanContainer) {
-	r.recordAction(trace.Allocate, local.address, func(record *history.Record) {
+	r.RecordAction(trace.Allocate, local.address, func(record *history.Record) {
 		started.id = local.runPodman(slices.Concat([]string{"run", "--detach", "--network", local.address}, flags, []string{"--rootfs", rootFilesystem, "sleep", "600"})...)
 		started.addresses = parseInterfaceAddresses(local.runPodman("exec", started.id, "ip", "address", "show", "eth0"))
 		record.Container, record.Outcome, record.Address = "cni/"+local.address+"/"+started.id+"/eth0", localapi.OK, started.addresses[0]
@@ -79,12 +79,12 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 
 		t.Log("upgrade and fill")
 		for _, local := range hosts {
-			r.recordAction(trace.Restart, local.address, func(*history.Record) {
+			r.RecordAction(trace.Restart, local.address, func(*history.Record) {
 				local.arguments[executableIndex] = filepath.Join(binaryDirectory, "ringlet")
 				local.arguments = append(local.arguments, "--scan", "peers", "--install-routes", "all")
 				local.restartDaemon()
 			})
-			r.recordStatus(history.Serving, local)
+			r.RecordStatus(history.Serving, local.describeHost())
 		}
 		waitForSuccess(t, a.formatCommand("cluster-version", "raise")...)
 		waitUntil(t, "site a decides", func() bool { return strings.Contains(b.runRinglet("block", "list"), "Site a decides") })
@@ -96,20 +96,20 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 		t.Log("grow during a split")
 		b.writeNetwork(b.address, `"type": "bridge"`)
 		b.namespace.Run("ip", "address", "add", "10.8.0.1/27", "dev", "cni0")
-		r.recordAction(trace.Partition, "", func(record *history.Record) {
+		r.RecordAction(trace.Partition, "", func(record *history.Record) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "ip", "link", "set", "host2", "nomaster")
 		})
 		addArguments := []string{"block", "add", addedBlock, "--skip-silent"}
-		r.recordAction(trace.Command, a.address, func(record *history.Record) {
+		r.RecordAction(trace.Command, a.address, func(record *history.Record) {
 			record.Arguments = addArguments
 			// The block is usable, but the loss of site a would take every copy of the change.
 			require.Contains(t, a.failRinglet(addArguments...), `has confirmed it: "b"`)
 		})
 		containers = append(containers, r.startContainer(a))
 		require.Equal(t, localapi.NoSpace, r.allocateAddress(b, "refused").Outcome)
-		r.recordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "ip", "link", "set", "host2", "master", "switch") })
-		r.waitForAgreement()
+		r.RecordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "ip", "link", "set", "host2", "master", "switch") })
+		r.WaitForAgreement()
 		a.runRinglet(addArguments...)
 
 		t.Log("become dual-stack")
@@ -140,7 +140,7 @@ func TestUpgradedClusterGrowsDuringASplitAndBecomesDualStack(t *testing.T) {
 		require.Contains(t, b.runRinglet("allocations"), static.addresses[1].String())
 		require.Contains(t, b.runRinglet("status"), addedBlock+", "+ipv6Prefix)
 		waitForSuccess(t, a.formatCommand("check")...)
-		r.requireCleanHistory()
+		r.RequireCleanHistory()
 		runCommand(t, "podman", "kill", "--all")
 	})
 }

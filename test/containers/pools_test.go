@@ -17,14 +17,14 @@ import (
 const poolName, poolCIDR, poolCapacity = "payments", "10.32.0.32/28", 16
 
 func (r *recorder) allocateFromPool(local *routedHost, id string) localapi.Reply {
-	return r.recordAction(trace.Allocate, local.address, func(record *history.Record) {
+	return r.RecordAction(trace.Allocate, local.address, func(record *history.Record) {
 		record.Container, record.Pool, record.Reply = id, poolName, local.newClient().AllocateFromPool(id, poolName)
 	}).Reply
 }
 
 // startDockerContainer returns the output of a failed start.
 func (r *recorder) startDockerContainer(local *routedHost) (failure string) {
-	r.recordAction(trace.Allocate, local.address, func(record *history.Record) {
+	r.RecordAction(trace.Allocate, local.address, func(record *history.Record) {
 		before := local.listAllocations()
 		output, err := newCommand("docker", "run", "--detach", "--network", "pooled", imageName, "sleep", "600").CombinedOutput()
 		if record.Pool = poolName; err != nil {
@@ -65,7 +65,7 @@ func TestDockerAndAPIClientsUseAPoolThroughASplitUntilItIsFull(t *testing.T) {
 		runCommand(t, createNetwork...)
 
 		t.Log("each site uses its share in a split")
-		r.recordAction(trace.Partition, "", func(record *history.Record) {
+		r.RecordAction(trace.Partition, "", func(record *history.Record) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790,6791", "--jump", "DROP")
 		})
@@ -74,8 +74,8 @@ func TestDockerAndAPIClientsUseAPoolThroughASplitUntilItIsFull(t *testing.T) {
 			require.Equal(t, localapi.OK, r.allocateFromPool(a, fmt.Sprint("split-", index)).Outcome)
 			require.Equal(t, localapi.OK, r.allocateAddress(b, fmt.Sprint("plain-", index)).Outcome)
 		}
-		r.recordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "iptables", "--flush", "INPUT") })
-		r.waitForAgreement()
+		r.RecordAction(trace.Heal, "", func(*history.Record) { runCommand(t, "iptables", "--flush", "INPUT") })
+		r.WaitForAgreement()
 		waitForSuccess(t, a.formatCommand("check")...)
 
 		t.Log("the pool fills up")
@@ -89,7 +89,7 @@ func TestDockerAndAPIClientsUseAPoolThroughASplitUntilItIsFull(t *testing.T) {
 		require.Regexp(t, `payments +a +12 +0 +1\npayments +b +4 +0 +1`, a.runRinglet("pool", "list"))
 		require.Contains(t, b.runRinglet("status"), "4 allocated and 0 free on this host")
 		require.Contains(t, a.failRinglet("pool", "remove", poolName), `"filler-0" on host "a-1"`)
-		r.requireCleanHistory()
+		r.RequireCleanHistory()
 		runCommand(t, "sh", "-c", "docker ps --quiet | xargs docker rm --force")
 	})
 }

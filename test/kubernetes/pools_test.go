@@ -1,12 +1,20 @@
 package kubernetes
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/localapi"
+	"ringlet/internal/testing/testbed/recorder"
+	"ringlet/internal/testing/testbed/trace"
 )
 
 var paymentsCIDR, batchCIDR = netip.MustParsePrefix("10.32.2.0/29"), netip.MustParsePrefix("10.32.2.16/28")
@@ -17,6 +25,7 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--selector", "app.kubernetes.io/name=ringlet", "--output",
 			"jsonpath={.items[*].metadata.uid} {.items[*].status.containerStatuses[*].restartCount}")
 	}
+	var r *podRecorder
 	c.runSteps([]step{
 		{"declaration", func() {
 			c.addNodes("a-1", "b-1")
@@ -27,22 +36,26 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				c.runKubectl("create", "namespace", namespace)
 			}
 			c.runKubectl("annotate", "namespace", "shop", "ringlet/pool=payments")
+			r = newPodRecorder(c)
+			var endCommands []func()
+			for name, cidr := range map[string]netip.Prefix{"payments": paymentsCIDR, "batch": batchCIDR} {
+				record, end := r.BeginAction(trace.Command, "a-1")
+				record.Arguments, endCommands = []string{"pool", "add", name, cidr.String()}, append(endCommands, end)
+			}
 			c.installChart(newVersion, "pools[0].name=payments", "pools[0].cidrs={"+paymentsCIDR.String()+"}", "pools[0].namespaces={shop}",
 				"pools[1].name=batch", "pools[1].cidrs={"+batchCIDR.String()+"}", "pools[1].namespaces={shop}")
 			for _, node := range c.nodes {
 				node.waitForOutput("2", "sh", "-c", "ringlet pool list | grep -cw active")
 				node.waitForOutput("namespacePools", "cat", "/etc/cni/net.d/10-ringlet.conflist")
 			}
+			for _, end := range endCommands {
+				end()
+			}
 			require.Equal(t, before, listRingletPods())
 		}},
 		{"selection", func() {
-			c.runPoolPod("shop", "by-namespace", "a-1", "")
-			c.runPoolPod("shop", "by-pod", "b-1", "batch")
-			c.runPoolPod("other", "plain", "a-1", "")
-			require.True(t, paymentsCIDR.Contains(c.waitForPodAddress("shop", "by-namespace")))
-			require.True(t, batchCIDR.Contains(c.waitForPodAddress("shop", "by-pod")))
-			plain := c.waitForPodAddress("other", "plain")
-			require.False(t, paymentsCIDR.Contains(plain) || batchCIDR.Contains(plain), plain)
+			r.waitForPods(r.startPod("shop", "by-namespace", "a-1", ""), r.startPod("shop", "by-pod", "b-1", "batch"),
+				r.startPod("other", "plain", "a-1", ""))
 		}},
 		{"pool of another tenant", func() {
 			c.runPoolPod("other", "intruder", "b-1", "payments")
@@ -50,7 +63,7 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				"kubectl", "--namespace", "other", "describe", "pod", "intruder")
 			c.runKubectl("--namespace", "other", "delete", "pod", "intruder")
 		}},
-		{"split and API server outage", func() {
+		{"API server outage", func() {
 			node := c.nodes["b-1"]
 			node.runCommand("iptables", "--append", "OUTPUT", "--destination", "192.0.2.1", "--jump", "REJECT")
 			killAgent(node)
@@ -58,26 +71,125 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 			node.runCommand("ringlet", "release", "outage")
 			require.Contains(t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), `"pool":"payments"`)
 			node.runCommand("iptables", "--flush", "OUTPUT")
-			node.runCommand("iptables", "--append", "INPUT", "--source", getNodeAddress("a-1"), "--jump", "DROP")
-			c.runPoolPod("shop", "cut-off", "b-1", "")
-			require.True(t, paymentsCIDR.Contains(c.waitForPodAddress("shop", "cut-off")))
-			node.runCommand("iptables", "--flush", "INPUT")
 		}},
-		{"full pool", func() {
-			for index := range 6 {
-				c.runPoolPod("shop", fmt.Sprint("filler-", index), "a-1", "")
-			}
-			for index := range 6 {
-				require.True(t, paymentsCIDR.Contains(c.waitForPodAddress("shop", fmt.Sprint("filler-", index))))
-			}
-			c.runPoolPod("shop", "waiting", "b-1", "")
-			c.control.waitForOutput(`no free address in pool "payments"`, "kubectl", "--namespace", "shop", "describe", "pod", "waiting")
-			freed := c.waitForPodAddress("shop", "filler-0")
-			c.runKubectl("--namespace", "shop", "delete", "pod", "filler-0")
-			require.Equal(t, freed, c.waitForPodAddress("shop", "waiting"))
-			c.requireConsistentAddresses(8 + 2)
-		}},
+		{"split", func() { r.checkSplit() }},
+		{"full pool", func() { r.checkFullPool() }},
+		{"history", func() { r.RequireCleanHistory() }},
 	})
+}
+
+// podRecorder records the pods' addresses as Kubernetes reports them.
+type podRecorder struct {
+	*cluster
+	*recorder.Recorder
+	// paymentsPods are the running pods of the pool payments.
+	paymentsPods []*recordedPod
+}
+
+type recordedPod struct {
+	namespace, name string
+	record          *history.Record
+	endRecord       func()
+}
+
+// newPodRecorder must precede the first pod. Each node is a site.
+func newPodRecorder(c *cluster) *podRecorder {
+	var hosts []recorder.Host
+	for _, name := range c.listNodeNames() {
+		hosts = append(hosts, recorder.Host{Name: name, Site: name[:1], Client: c.nodes[name].newClient()})
+	}
+	return &podRecorder{cluster: c, Recorder: recorder.New(c.t, blockCIDR, hosts)}
+}
+
+func (m *machine) newClient() localapi.Client {
+	return localapi.Client{SocketPath: "/proc/" + m.pid + "/root/run/ringlet/ringlet.sock"}
+}
+
+// startPod does not wait for the pod. An empty annotation means the namespace's pool.
+func (r *podRecorder) startPod(namespace, name, nodeName, annotation string) *recordedPod {
+	pod := &recordedPod{namespace: namespace, name: name}
+	pod.record, pod.endRecord = r.BeginAction(trace.Allocate, nodeName)
+	if namespace == "shop" {
+		pod.record.Pool = cmp.Or(annotation, "payments")
+	}
+	r.runPoolPod(namespace, name, nodeName, annotation)
+	return pod
+}
+
+// startPaymentsPods starts count pods whose names begin with prefix.
+func (r *podRecorder) startPaymentsPods(prefix, nodeName string, count int) (pods []*recordedPod) {
+	for index := range count {
+		pods = append(pods, r.startPod("shop", fmt.Sprint(prefix, "-", index), nodeName, ""))
+	}
+	return pods
+}
+
+// waitForPods records each pod's address, under the ID of the node's allocation of it.
+func (r *podRecorder) waitForPods(pods ...*recordedPod) {
+	for _, pod := range pods {
+		address := r.waitForPodAddress(pod.namespace, pod.name)
+		allocations, err := r.nodes[pod.record.Host].newClient().ListAllocations()
+		require.NoError(r.t, err)
+		index := slices.IndexFunc(allocations, func(listed localapi.Allocation) bool { return listed.Address == address })
+		require.GreaterOrEqual(r.t, index, 0, "%s has %s, which its node has not allocated", pod.name, address)
+		pod.record.Container, pod.record.Outcome, pod.record.Address = allocations[index].ID, localapi.OK, address
+		pod.endRecord()
+		if pod.record.Pool == "payments" {
+			r.paymentsPods = append(r.paymentsPods, pod)
+		}
+	}
+}
+
+// startRefusedPod returns a pod of the pool payments that has the event of a refusal, and that the kubelet retries.
+func (r *podRecorder) startRefusedPod(name, nodeName string) (pod *recordedPod) {
+	r.RecordAction(trace.Allocate, nodeName, func(record *history.Record) {
+		pod = r.startPod("shop", name, nodeName, "")
+		r.control.waitForOutput(`no free address in pool "payments"`, "kubectl", "--namespace", "shop", "describe", "pod", name)
+		record.Container, record.Pool, record.Outcome = name, "payments", localapi.NoSpace
+	})
+	return pod
+}
+
+func (r *podRecorder) countFreePayments(nodeName string) int {
+	pools := getStatus(r.nodes[nodeName]).Pools
+	return pools[slices.IndexFunc(pools, func(pool api.PoolStatus) bool { return pool.Name == "payments" })].FreeCount
+}
+
+// checkSplit uses up the share of site b. Its next pod starts by itself after the heal.
+func (r *podRecorder) checkSplit() {
+	r.RecordAction(trace.Partition, "", func(record *history.Record) {
+		record.Groups = [][]string{{"a"}, {"b"}}
+		for name, peerName := range map[string]string{"a-1": "b-1", "b-1": "a-1"} {
+			r.nodes[name].runCommand("iptables", "--append", "INPUT", "--source", getNodeAddress(peerName), "--jump", "DROP")
+		}
+	})
+	share := r.countFreePayments("b-1")
+	require.Positive(r.t, share)
+	require.Greater(r.t, r.countFreePayments("a-1"), 1)
+	r.waitForPods(append(r.startPaymentsPods("split-b", "b-1", share), r.startPod("shop", "split-a", "a-1", ""),
+		r.startPod("other", "split-plain", "b-1", ""))...)
+	refused := r.startRefusedPod("beyond-share", "b-1")
+	r.RecordAction(trace.Heal, "", func(*history.Record) {
+		for _, node := range r.nodes {
+			node.runCommand("iptables", "--flush", "INPUT")
+		}
+	})
+	r.WaitForAgreement()
+	r.waitForPods(refused)
+}
+
+// checkFullPool moves the only free address from site a to a pod that waits in site b.
+func (r *podRecorder) checkFullPool() {
+	const paymentsSize, otherPodCount = 8, 3
+	r.waitForPods(r.startPaymentsPods("filler", "a-1", paymentsSize-len(r.paymentsPods))...)
+	refused, deleted := r.startRefusedPod("waiting", "b-1"), r.paymentsPods[0]
+	r.RecordAction(trace.Release, deleted.record.Host, func(record *history.Record) {
+		r.runKubectl("--namespace", "shop", "delete", "pod", deleted.name)
+		record.Container, record.Outcome = deleted.record.Container, localapi.OK
+	})
+	r.waitForPods(refused)
+	require.Equal(r.t, deleted.record.Address, refused.record.Address)
+	r.requireConsistentAddresses(paymentsSize + otherPodCount)
 }
 
 // runPoolPod gives the pod the annotation ringlet/pool, unless pool is empty.
