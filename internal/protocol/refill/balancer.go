@@ -44,7 +44,12 @@ func newBalancer(exchange *totalsExchange, local *matchmaker) *balancer {
 
 // scheduleRun must follow every change of a free count.
 func (b *balancer) scheduleRun() {
-	if b.election.role >= roleSpoke && len(b.election.epochs) > 1 && !b.task.IsScheduled() {
+	switch {
+	case b.task.IsScheduled():
+	case b.pool != nil && b.election.role != roleNone:
+		// The other sites' sums then include the previous run's orders.
+		b.task.Reschedule(b.host.AddJitter(rebalanceInterval + 2*siteSumDelay))
+	case b.election.role >= roleSpoke && len(b.election.epochs) > 1:
 		b.task.Reschedule(b.host.AddJitter(rebalanceInterval))
 	}
 }
@@ -127,6 +132,7 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 		}
 		if !answer.Grant.IsEmpty() {
 			selected.emptyOrderCount = 0
+			b.pool.reportGrant()
 		}
 		return b.sender.AdoptGrant(answer.Grant)
 	})

@@ -140,6 +140,13 @@ func (d *demand) updateBacklog(now time.Duration, createdCount int) {
 // estimateMeanFree returns the free addresses per host of the own site. Without
 // totals it assumes that the block is three quarters full.
 func (d *demand) estimateMeanFree() float64 {
+	if d.pool != nil {
+		return d.limitMeanFree(d.estimateSiteMean())
+	}
+	return d.estimateSiteMean()
+}
+
+func (d *demand) estimateSiteMean() float64 {
 	if len(d.sites) == 0 {
 		return float64(d.host.ViewSpace().Size()) / float64(d.host.CountMembers()) / 4
 	}
@@ -182,6 +189,10 @@ func (d *demand) CountRetained() int {
 	}
 	lowWatermark := d.computeLowWatermark()
 	margin := max(lowWatermark/4, min(int(d.estimateMeanFree()/2), minRetainedMargin*min(lowWatermark, 1)))
+	if d.pool != nil && d.usesPool() {
+		// A matchmaker collects the addresses of a host that retains none.
+		lowWatermark = max(lowWatermark, 1)
+	}
 	return lowWatermark + margin + d.rates.predictCount(burstLeadTime)
 }
 

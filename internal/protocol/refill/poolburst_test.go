@@ -14,15 +14,16 @@ import (
 
 // countRefusalsInBurst makes each of 24 saturated hosts start one container for each of 16 new pools within a second.
 // Without namesPools, the containers take ordinary addresses.
-func countRefusalsInBurst(t *testing.T, namesPools bool) (refusalCount int) {
+func countRefusalsInBurst(t *testing.T, seed uint64, cpuShare float64, namesPools bool) (refusalCount int) {
 	const poolCount = 16
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/19", AllowsLateReplies: true}, 8, 8, 8)
+	options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/19", AllowsLateReplies: true}
+	cluster, _ := simulator.NewBootstrapped(t, options, 8, 8, 8)
 	for index := range poolCount {
 		cidr := fmt.Sprintf("10.32.%d.0/24", 2*index+1)
 		require.NoError(t, cluster.Hosts[0].AddPool(fmt.Sprint("pool-", index), cidr, "").Wait().Err)
 	}
 	cluster.RunFor(10 * time.Second)
-	cluster.Network.CPUShare = 0.002
+	cluster.Network.CPUShare = cpuShare
 	var calls []*simulator.Call[block.Offset]
 	for index := range poolCount {
 		pool := block.DefaultPool
@@ -42,11 +43,19 @@ func countRefusalsInBurst(t *testing.T, namesPools bool) (refusalCount int) {
 	return refusalCount
 }
 
+// The testbed's daemons have three times this share of a core.
 func TestFirstStartsInManyPoolsOnSaturatedHostsAreServed(t *testing.T) {
-	require.Zero(t, countRefusalsInBurst(t, false))
+	require.Zero(t, countRefusalsInBurst(t, 0, 0.005, true))
+}
+
+// Each host can handle 66 frames a second, and gossip takes about half of those.
+func TestFirstStartsInManyPoolsOnStarvedHostsAreServed(t *testing.T) {
+	require.Zero(t, countRefusalsInBurst(t, 0, 0.002, false))
 	var err error
-	if count := countRefusalsInBurst(t, true); count > 0 {
-		err = fmt.Errorf("%d first starts were refused", count)
+	for seed := uint64(0); seed < 8 && err == nil; seed++ {
+		if count := countRefusalsInBurst(t, seed, 0.002, true); count > 0 {
+			err = fmt.Errorf("%d first starts were refused", count)
+		}
 	}
 	knownbug.ExpectFailure(t, "N445", err, "first starts were refused")
 }

@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"errors"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -28,33 +29,30 @@ const (
 	useTimeout = time.Hour
 	// maxSharedTimeout leaves a waiting request the time for an order to another matchmaker.
 	maxSharedTimeout = time.Second
+	// plannedMeanFree is the number of free addresses per host that the manual recommends for a pool.
+	plannedMeanFree = 4
 )
-
-// poolMessage carries one message of a named pool's market.
-type poolMessage struct {
-	_    struct{} `cbor:",toarray"`
-	Pool string
-	Kind messaging.Kind
-	Body codec.Raw
-}
 
 // poolNetwork is the network as the market of one named pool sees it.
 type poolNetwork struct {
 	messaging.Network
 	pool     string
+	outbox   *poolOutbox
 	handlers map[messaging.Kind]messaging.Handler
 	isClosed bool
 }
 
 func (n *poolNetwork) Send(to hostid.Node, kind messaging.Kind, body any) {
-	if !n.isClosed {
-		n.Network.Send(to, messaging.KindPoolMessage, poolMessage{Pool: n.pool, Kind: kind, Body: codec.Encode(body)})
+	// A donor's copy of its grant is of no use: the donor is usually the matchmaker, which sends the result.
+	if !n.isClosed && kind != messaging.KindGrant {
+		n.outbox.queueMessage(to, n.pool, kind, body)
 	}
 }
 
 func (n *poolNetwork) Broadcast(scope messaging.Scope, kind messaging.Kind, body any) {
 	if !n.isClosed {
-		n.Network.Broadcast(scope, messaging.KindPoolMessage, poolMessage{Pool: n.pool, Kind: kind, Body: codec.Encode(body)})
+		message := poolMessage{Pool: n.pool, Kind: kind, Body: codec.Encode(body)}
+		n.Network.Broadcast(scope, messaging.KindPoolMessage, poolBatch{Messages: []poolMessage{message}})
 	}
 }
 
@@ -64,14 +62,13 @@ func (n *poolNetwork) SetHandler(kind messaging.Kind, handler messaging.Handler)
 
 // poolRole holds what only the market of a named pool has.
 type poolRole struct {
-	refill *Refill
+	refill   *Refill
+	reporter *reporter
 	// base is the market of the default pool.
 	base    *market
 	network *poolNetwork
 	// usedAt is the last time at which the host is known to have requested or held an address of the pool.
 	usedAt time.Duration
-	// basis is that of the balancer's last order, and has a negative freeCount before the first.
-	basis orderBasis
 }
 
 // findMarket returns nil if the host has no market of pool.
@@ -89,7 +86,7 @@ func (r *Refill) openMarket(pool string) *market {
 	}
 	r.handleUpdate()
 	base, host := r.markets[0], *r.host
-	network := &poolNetwork{Network: host.Network, pool: pool, handlers: map[messaging.Kind]messaging.Handler{}}
+	network := &poolNetwork{Network: host.Network, pool: pool, outbox: r.outbox, handlers: map[messaging.Kind]messaging.Handler{}}
 	host.Network, host.Pool = network, pool
 	var opened *market
 	own := newTopology(&host, r.topology.self, r.keepLinks, func() { opened.handleTopologyChange(0) })
@@ -99,8 +96,9 @@ func (r *Refill) openMarket(pool string) *market {
 		if own.updateElection() {
 			opened.handleTopologyChange(0)
 		}
+		opened.scheduleEndOfUse()
 	})
-	opened.pool = &poolRole{refill: r, base: base, network: network, usedAt: env.DistantPast, basis: orderBasis{freeCount: -1}}
+	opened.pool = &poolRole{refill: r, reporter: opened.reporter, base: base, network: network, usedAt: env.DistantPast}
 	opened.balancer.pool, opened.demand.pool = opened.pool, opened.pool
 	// The allocator's count goes back to its own start, and includes the requests of earlier markets.
 	opened.demand.createdCount = host.ViewSpace().Counts().Created
@@ -109,6 +107,13 @@ func (r *Refill) openMarket(pool string) *market {
 	opened.handleUpdate()
 	opened.scheduleUpdate()
 	return opened
+}
+
+// scheduleEndOfUse lets the host report, and so give up, its reserve once it no longer uses the pool.
+func (m *market) scheduleEndOfUse() {
+	if m.demand.usesPool() {
+		m.updateTask.ScheduleWithin(m.pool.usedAt + useTimeout - m.host.Now())
+	}
 }
 
 // updateMarkets opens and closes the markets of the named pools.
@@ -164,8 +169,19 @@ func (r *Refill) closeMarket(closed *market) {
 	r.keepLinks()
 }
 
+func (r *Refill) handlePoolBatch(from hostid.Node, batch *poolBatch) (err error) {
+	r.outbox.recordBatch(from, batch)
+	for _, message := range batch.Messages {
+		err = errors.Join(err, r.handlePoolMessage(from, message))
+	}
+	if batch.NeedsAck {
+		r.outbox.sendDueBatches()
+	}
+	return err
+}
+
 // handlePoolMessage opens a market only for a report, whose sender takes this host for a matchmaker.
-func (r *Refill) handlePoolMessage(from hostid.Node, message *poolMessage) error {
+func (r *Refill) handlePoolMessage(from hostid.Node, message poolMessage) error {
 	target := r.findMarket(message.Pool)
 	if target == nil && message.Kind == messaging.KindInventoryReport {
 		target = r.openMarket(message.Pool)
@@ -222,15 +238,6 @@ func (e *election) countReports(domain hostid.Domain) int {
 	return linkCount
 }
 
-// countActiveAddresses returns the number of the pool's addresses that active hosts own. Not every host reports
-// a named pool, so its CoveredCount counts addresses instead of hosts.
-func (e *election) countActiveAddresses() (count int) {
-	for _, ownedCount := range e.countAddressesByOwner() {
-		count += ownedCount
-	}
-	return count
-}
-
 // countAddressesByOwner returns how many of the pool's addresses the ring gives to each active host.
 func (e *election) countAddressesByOwner() map[hostid.Node]int {
 	state, counts := e.host.State, map[hostid.Node]int{}
@@ -274,4 +281,16 @@ func (p *poolRole) computeMinTimeout() (timeout time.Duration) {
 // mustYield reports whether an order for a named pool's reserve must wait, because a request waits in another pool.
 func (p *poolRole) mustYield(need shortage) bool {
 	return p != nil && need.waiterCount == 0 && p.refill.HasWaitingRequests()
+}
+
+// limitMeanFree adapts the site's mean to a named pool. That mean omits the hosts that have yet to use the pool,
+// so a host takes more than an even share of all hosts only as its own use grows.
+func (d *demand) limitMeanFree(mean float64) float64 {
+	if len(d.sites) == 0 {
+		return max(mean, min(plannedMeanFree, float64(d.host.ViewSpace().Size())/16))
+	}
+	base := d.pool.base.topology
+	hostCount := base.countReports(base.domain) * max(base.countActive(base.domain), 1)
+	evenShare := float64(d.sites.findInventory(base.domain).FreeCount) / float64(hostCount)
+	return min(mean, max(evenShare, plannedMeanFree, 2*(float64(d.heldCount)+d.recentReleaseCount)))
 }

@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -134,8 +135,8 @@ func TestHostOutsideAPoolHasNoMarketOfIt(t *testing.T) {
 			marketCount++
 		}
 	}
-	// These are the user, three matchmakers in each site, and the earlier owners of the CIDR.
-	require.LessOrEqual(t, marketCount, 1+3*3+3)
+	// These are the user, and three matchmakers in each site.
+	require.LessOrEqual(t, marketCount, 1+3*3)
 	estimate, _ := user.Node.Refill.EstimatePoolFreeCount(poolName)
 	require.Equal(t, poolSize-100, estimate)
 
@@ -212,11 +213,57 @@ func TestSharesOfATinyPoolSettle(t *testing.T) {
 			cluster.AddHosts(site, 1+(int(seed)/2+3*index)%5)
 		}
 		cluster.Bootstrap()
-		require.NoError(t, cluster.Hosts[0].AddPool(poolName, fmt.Sprintf("10.32.0.%d/%d", 64*(1+seed%3), 28+seed/20), "").Wait().Err)
-		cluster.RunFor(90 * time.Second)
+		cidr, state := fmt.Sprintf("10.32.0.%d/%d", 64*(1+seed%3), 28+seed/20), cluster.Hosts[0].Node.Replica
+		span, _ := state.Plan().ToSpan(netip.MustParsePrefix(cidr))
+		// The default pool has exports too, so this counts only the moves of the pool's addresses between sites.
+		domains, moveCount := map[block.Offset]hostid.Domain{}, 0
+		addition := cluster.Hosts[0].AddPool(poolName, cidr, "")
+		cluster.RunUntil(100*time.Second, func() bool {
+			for record := range state.Ring().Ranges(span) {
+				for part, index := record.Intersect(span), 0; index < part.Count(); index++ {
+					offset := part.First + block.Offset(index)
+					if previous, isKnown := domains[offset]; isKnown && previous != record.Owner.Domain {
+						moveCount++
+					}
+					domains[offset] = record.Owner.Domain
+				}
+			}
+			return false
+		})
+		require.NoError(t, addition.Wait().Err)
 		counters := cluster.SumCounters()
-		require.Less(t, int(counters["membership.export_completed"]), 16, "seed %d", seed)
+		require.Less(t, moveCount, 16, "seed %d", seed)
 		cluster.RunFor(5 * time.Minute)
 		require.Equal(t, counters["refill.exports_sent"], cluster.SumCounters()["refill.exports_sent"], "seed %d", seed)
 	}
+}
+
+func countPoolOwners(cluster *simulator.Cluster) int {
+	return len(cluster.FilterHosts(func(host *simulator.Host) bool {
+		return host.Node.Allocator.ViewPool(poolName).Counts().Owned > 0
+	}))
+}
+
+func TestHostsThatHaveStoppedUsingAPoolReturnItsFragments(t *testing.T) {
+	cluster := newPoolCluster(t, 12, "")
+	for _, host := range cluster.Hosts {
+		require.Equal(t, 3, host.AllocateManyFrom(poolName, 3))
+	}
+	for _, host := range cluster.Hosts {
+		host.ReleaseAll()
+	}
+	cluster.RunFor(50 * time.Minute)
+	require.Equal(t, len(cluster.Hosts), countPoolOwners(cluster))
+	cluster.RunFor(15 * time.Minute)
+	require.LessOrEqual(t, countPoolOwners(cluster), 3*3)
+	require.True(t, cluster.WaitForQuiescence(time.Minute))
+	cluster.RequireFullPool(cluster.Hosts[5], poolName)
+}
+
+func TestEachMatchmakerHasAStockOfANewPool(t *testing.T) {
+	cluster := newPoolCluster(t, 12, "")
+	cluster.RunFor(10 * time.Second)
+	require.Len(t, cluster.FilterHosts(func(host *simulator.Host) bool {
+		return host.Node.Allocator.ViewPool(poolName).Counts().Free >= poolSize/(3*3)/2
+	}), 3*3)
 }

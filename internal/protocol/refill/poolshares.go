@@ -86,14 +86,15 @@ func (s poolShares) countSpokeSurplus(group inventory) int {
 	return min(group.Spare[0], int(float64(group.FreeCount)-s.computeTarget(site)/rebalanceStartRatio))
 }
 
-// orderBasis has the totals of the own site, and the addresses of the own host, at the time of an order.
-type orderBasis struct{ freeCount, heldCount, ownedCount int }
-
 // rebalancePool is rebalanceSpace for a named pool. A site has its share before any of its hosts uses the pool.
 func (b *balancer) rebalancePool() {
 	pool, domain := b.host.State.Plan().FindPool(b.host.Pool), b.election.domain
 	index := slices.Index(b.election.peers, b.election.self)
-	if pool == nil || index < 0 || b.pool.network.isClosed {
+	if pool == nil || b.pool.network.isClosed {
+		return
+	}
+	hasOrdered := b.collectStock()
+	if hasOrdered || index < 0 {
 		return
 	}
 	sites := b.exchange.buildSiteTotals()
@@ -115,12 +116,7 @@ func (b *balancer) rebalancePool() {
 		b.sendOrder(spoke, (shares.countSpokeSurplus(spoke.inventory)+spokeCollectorCount-1)/spokeCollectorCount, 0)
 		return
 	}
-	// A change by a few addresses is reported late. Another order on the same counts would take
-	// the other site below its target, and the two sites would then exchange those addresses forever.
-	basis := orderBasis{own.FreeCount, own.HeldCount, b.host.ViewSpace().Counts().Owned}
-	isUnreported := basis.freeCount == b.pool.basis.freeCount && basis.heldCount == b.pool.basis.heldCount &&
-		basis.ownedCount > b.pool.basis.ownedCount
-	if !b.isActive || isUnreported {
+	if !b.isActive {
 		return
 	}
 	selected, surplus := drawSupplier(&sources.sites, shares.countSurplus), 0
@@ -138,7 +134,6 @@ func (b *balancer) rebalancePool() {
 	// The parts of the site's matchmakers add up exactly, so that even one address moves, and only once.
 	count, partCount := min(int(target-shares.countFree(own)), surplus), len(b.election.peers)
 	if part := (count + partCount - 1 - index) / partCount; part > 0 {
-		b.pool.basis = basis
 		b.sendOrder(selected, part, 0)
 	}
 }

@@ -41,6 +41,7 @@ type Refill struct {
 	// markets is empty until Start. The first is that of ordinary requests.
 	markets    []*market
 	marketTask *env.Task
+	outbox     *poolOutbox
 }
 
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
@@ -55,8 +56,8 @@ func (r *Refill) Start(self hostid.Node) {
 	r.Timeouts.startedAt = host.Now()
 	r.topology = newTopology(host, self, r.keepLinks, func() { r.markets[0].handleTopologyChange(0) })
 	r.markets = []*market{newMarket(host, r.sender, r.Timeouts, r.topology, r.handleUpdate)}
-	r.marketTask = env.NewTask(host, r.updateMarkets)
-	messaging.Register(host.Network, messaging.KindPoolMessage, r.handlePoolMessage)
+	r.marketTask, r.outbox = env.NewTask(host, r.updateMarkets), r.newPoolOutbox(self)
+	messaging.Register(host.Network, messaging.KindPoolMessage, r.handlePoolBatch)
 	host.Member.Subscribe(r.scheduleMarketUpdate)
 	host.Owner.Subscribe(r.scheduleMarketUpdate)
 	r.scheduleMarketUpdate()

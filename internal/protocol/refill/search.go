@@ -119,8 +119,12 @@ func (s *search) checkSources() {
 
 func (s *search) countMissingHosts() int {
 	if s.topology.base != nil {
-		// Each missing address may have another owner.
-		return min(s.topology.countActiveAddresses()-s.sources.countCovered(), s.topology.countAllActive())
+		// A named pool's CoveredCount counts addresses, and each missing one may have another owner.
+		counts, addressCount := s.topology.countAddressesByOwner(), 0
+		for _, ownedCount := range counts {
+			addressCount += ownedCount
+		}
+		return min(addressCount-s.sources.countCovered(), len(counts))
 	}
 	return s.topology.countAllActive() - s.sources.countCovered()
 }

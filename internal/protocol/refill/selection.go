@@ -154,6 +154,10 @@ func (t *sourceTables) drawInScope(requested order, excluded []*source, countUsa
 
 // selectInSite prefers the own hosts to the other groups.
 func (t *sourceTables) selectInSite(requested order, excluded []*source, includesGroups bool, countUsable func(inventory) int) *source {
+	own, neededCount := t.findOwnStock(), cmp.Or(requested.UrgentCount, requested.Count)
+	if own != nil && countUsable(own.inventory) >= neededCount && !slices.Contains(excluded, own) {
+		return own
+	}
 	selected := t.hosts.selectBest(excluded, func(current inventory) int {
 		if count := countUsable(current); count > 0 {
 			return 8*(min(count, requested.Count)+min(current.Ready[0], requested.Count)) + count
