@@ -17,6 +17,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/hoststate"
 )
 
 // EntryPeerCounts holds counts of other hosts, as a CBOR map by node.
@@ -35,7 +36,7 @@ const (
 // Unlike the log's barrier, it delays no frame.
 type SyncLog func(sequence uint64, done func(error))
 
-type countsByNode map[hostid.Node]uint64
+type countsByNode = map[hostid.Node]uint64
 
 // countReport passes between neighbors.
 type countReport struct {
@@ -72,12 +73,13 @@ type Table struct {
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
 	unrelayed map[hostid.Node]bool
-	unsent    countsByNode
 	// savedSequence is the log entry of the newest count of another host.
 	savedSequence uint64
 
-	publishTask, relayTask *throttledTask
-	syncTask               *env.Task
+	// ownCount has no value, because publishOwnCount reads the newest.
+	ownCount *hoststate.Publisher[hostid.Node, struct{}]
+	relayed  *hoststate.Publisher[hostid.Node, uint64]
+	syncTask *env.Task
 }
 
 // New returns a table that is idle until Start.
@@ -86,10 +88,10 @@ func New(
 ) *Table {
 	t := &Table{
 		environment: environment, network: network, state: state, local: local, host: host,
-		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unsent: countsByNode{},
+		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{},
 	}
-	t.publishTask = newThrottledTask(environment, sendInterval, t.publishOwnCount)
-	t.relayTask = newThrottledTask(environment, sendInterval, t.sendRelayedCounts)
+	t.ownCount = hoststate.NewPublisher(environment, sendInterval, nil, t.publishOwnCount)
+	t.relayed = hoststate.NewPublisher(environment, sendInterval, nil, t.sendRelayedCounts)
 	t.syncTask = env.NewTask(environment, t.saveCounts)
 	t.fleet = newFleetRelay(t)
 	return t
@@ -113,17 +115,19 @@ func (t *Table) MarkConfirmed() {
 	if !t.isCounting {
 		t.isCounting = true
 		t.local.ResumeChangeCount()
-		t.publishTask.scheduleRun()
+		t.scheduleOwnCount()
 	}
 }
 
+func (t *Table) scheduleOwnCount() { t.ownCount.Publish(t.self, struct{}{}, batchDelay) }
+
 // publishOwnCount sends only a synced count, so that no power loss looks like a restore.
-func (t *Table) publishOwnCount() {
-	t.local.WatchChangeCount(t.publishTask.scheduleRun)
+func (t *Table) publishOwnCount(map[hostid.Node]struct{}) {
+	t.local.WatchChangeCount(t.scheduleOwnCount)
 	count, sequence := t.local.GetChangeCount()
 	t.host.SyncLog(sequence, func(err error) {
 		if err != nil {
-			t.publishTask.scheduleRun()
+			t.scheduleOwnCount()
 		} else {
 			t.sendOwnCount(count, t.host.ListKeepers())
 		}
@@ -215,8 +219,7 @@ func (t *Table) GetCount(node hostid.Node) uint64 {
 // RelayCount tells the neighbors that node has synced count changes, unless they have been told.
 func (t *Table) RelayCount(node hostid.Node, count uint64) {
 	if t.mergeRelayed(node, count) {
-		t.unsent[node] = count
-		t.relayTask.scheduleRun()
+		t.relayed.Publish(node, count, batchDelay)
 	}
 }
 
@@ -235,12 +238,11 @@ func (t *Table) relayIfUnlinked(node hostid.Node) {
 	}
 }
 
-func (t *Table) sendRelayedCounts() {
-	t.sendReport(t.listNeighbors(), countReport{Relayed: t.unsent})
-	for _, node := range slices.Sorted(maps.Keys(t.unsent)) {
-		t.sendReport(t.listBorrowedVoters(node), countReport{Relayed: countsByNode{node: t.unsent[node]}})
+func (t *Table) sendRelayedCounts(counts countsByNode) {
+	t.sendReport(t.listNeighbors(), countReport{Relayed: counts})
+	for _, node := range slices.Sorted(maps.Keys(counts)) {
+		t.sendReport(t.listBorrowedVoters(node), countReport{Relayed: countsByNode{node: counts[node]}})
 	}
-	t.unsent = countsByNode{}
 }
 
 // listBorrowedVoters returns the other voters that the domain of node has borrowed. Its keepers

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/hoststate"
 )
 
 const (
@@ -29,15 +30,14 @@ type fleetReport struct {
 // This file can be deleted once replica.MinPeerVersion has replica.FeatureRecordedCounts.
 type fleetRelay struct {
 	table        *Table
-	unsent       countsByNode
-	sendTask     *throttledTask
+	periodic     *hoststate.Publisher[hostid.Node, uint64]
 	ownCountTask *env.Task
 }
 
 func newFleetRelay(table *Table) *fleetRelay {
-	r := &fleetRelay{table: table, unsent: countsByNode{}}
-	r.sendTask = newThrottledTask(table.environment, periodicInterval, r.sendPeriodicCounts)
-	r.ownCountTask = env.NewTask(table.environment, func() { r.queuePeriodicCount(table.self, table.syncedCount) })
+	r := &fleetRelay{table: table}
+	r.periodic = hoststate.NewPublisher(table.environment, periodicInterval, nil, r.sendPeriodicCounts)
+	r.ownCountTask = env.NewTask(table.environment, func() { r.periodic.Publish(table.self, table.syncedCount, batchDelay) })
 	return r
 }
 
@@ -63,7 +63,7 @@ func (r *fleetRelay) forwardReport(from hostid.Node, message *countReport) {
 	}
 	for node, count := range message.Periodic {
 		if t.mergeRelayed(node, count) {
-			r.queuePeriodicCount(node, count)
+			r.periodic.Publish(node, count, batchDelay)
 		}
 	}
 	if message.NeedsTable {
@@ -75,12 +75,6 @@ func (r *fleetRelay) forwardReport(from hostid.Node, message *countReport) {
 	}
 }
 
-func (r *fleetRelay) queuePeriodicCount(node hostid.Node, count uint64) {
-	r.unsent[node] = count
-	r.sendTask.scheduleRun()
-}
-
-func (r *fleetRelay) sendPeriodicCounts() {
-	r.table.sendReport(r.table.listNeighbors(), countReport{fleetReport: fleetReport{Periodic: r.unsent}})
-	r.unsent = countsByNode{}
+func (r *fleetRelay) sendPeriodicCounts(counts countsByNode) {
+	r.table.sendReport(r.table.listNeighbors(), countReport{fleetReport: fleetReport{Periodic: counts}})
 }

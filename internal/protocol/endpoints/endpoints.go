@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/hoststate"
 )
 
 const (
@@ -32,7 +33,7 @@ type Directory struct {
 	state     *replica.Replica
 	getSelf   func() hostid.ID
 	endpoint  string
-	task      *env.Task
+	publisher *hoststate.Publisher[hostid.ID, bool]
 	announced map[hostid.ID]announcement
 	observers []func(hostid.ID)
 }
@@ -40,7 +41,7 @@ type Directory struct {
 // New returns the Directory of the host at endpoint. It is idle until ScheduleAnnouncement.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, getSelf func() hostid.ID, endpoint string) *Directory {
 	d := &Directory{network: network, state: state, getSelf: getSelf, endpoint: endpoint, announced: map[hostid.ID]announcement{}}
-	d.task = env.NewTask(environment, d.repeatAnnouncement)
+	d.publisher = hoststate.NewPublisher(environment, repeatInterval, network.DrawFloodDelay, d.repeatAnnouncement)
 	messaging.Register(network, messaging.KindEndpoint, d.handleAnnouncement)
 	network.Subscribe(messaging.Observer{Connected: d.correctPeer})
 	return d
@@ -63,8 +64,8 @@ func (d *Directory) ScheduleAnnouncement() {
 	maps.DeleteFunc(d.announced, func(id hostid.ID, announced announcement) bool {
 		return announced.ListedEndpoint != d.getListedEndpoint(id)
 	})
-	if d.hasMoved() && !d.task.IsScheduled() {
-		d.task.Reschedule(firstDelay)
+	if d.hasMoved() {
+		d.publisher.Publish(d.getSelf(), true, firstDelay)
 	}
 }
 
@@ -82,16 +83,11 @@ func (d *Directory) hasMoved() bool {
 	return listed != "" && listed != d.endpoint
 }
 
-func (d *Directory) repeatAnnouncement() {
-	if !d.hasMoved() {
-		return
-	}
-	delay := d.network.DrawFloodDelay()
-	if delay == 0 {
+func (d *Directory) repeatAnnouncement(map[hostid.ID]bool) {
+	if d.hasMoved() {
 		d.sendAnnouncement()
-		delay = repeatInterval
+		d.ScheduleAnnouncement()
 	}
-	d.task.Reschedule(delay)
 }
 
 func (d *Directory) sendAnnouncement() {

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/hoststate"
 	"ringlet/internal/protocol/query"
 )
 
@@ -38,8 +39,9 @@ type Monitor struct {
 	probes              map[uint64]*Probe
 	splits              map[hostid.Domain]*splitDetector
 	// linked holds the peers with a gossip link or a standing link.
-	linked  map[hostid.Node]bool
-	reports reportBatcher
+	linked map[hostid.Node]bool
+	// reports holds the reports that this host floods next, by splitReport.getKey.
+	reports *hoststate.Publisher[uint64, splitReport]
 }
 
 // New returns a monitor that acts once host runs.
@@ -49,10 +51,10 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 		queries: query.NewClient[livenessAnswer](environment, network, messaging.KindLivenessRequest),
 		probes:  map[uint64]*Probe{}, splits: map[hostid.Domain]*splitDetector{}, linked: map[hostid.Node]bool{},
 	}
-	m.storage = storageWatch{Monitor: m, expiries: map[hostid.Node]time.Duration{}, unrelayed: map[hostid.Node]bool{}}
+	m.storage = storageWatch{Monitor: m, expiries: map[hostid.Node]time.Duration{}}
 	m.storage.announceTask = env.NewTask(environment, m.storage.announceFailure)
-	m.storage.relayTask = env.NewTask(environment, m.storage.relayFailures)
-	m.reports = reportBatcher{Monitor: m, task: m.newTask(m.reports.floodReports)}
+	m.storage.unrelayed = hoststate.NewPublisher(environment, announcementInterval, network.DrawFloodDelay, m.storage.relayFailures)
+	m.reports = hoststate.NewPublisher(environment, reportInterval, network.DrawFloodDelay, m.floodReports)
 	m.registerProbeHandlers()
 	messaging.Register(network, messaging.KindStorageFailure, m.storage.handleStorageFailure)
 	messaging.Register(network, messaging.KindSplitReport, m.handleSplitReport)

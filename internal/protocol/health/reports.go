@@ -1,10 +1,11 @@
 package health
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -17,8 +18,6 @@ const (
 	// A collector's floods are at least reportInterval apart. A report that changes nothing waits for up to refreshDelay.
 	reportInterval = time.Second
 	refreshDelay   = 8 * time.Second
-	// maxReportCount limits the reports that a collector holds.
-	maxReportCount = 2 * replica.MaxDomainCount
 )
 
 // splitReport says whether any voter of a remote domain answers.
@@ -33,13 +32,8 @@ type splitReport struct {
 	Others     []splitReport `cbor:"6,keyasint,omitempty"`
 }
 
-// reportBatcher holds the reports that this host floods next.
-type reportBatcher struct {
-	*Monitor
-	task          *env.Task
-	unsent        []splitReport
-	earliestFlood time.Duration
-}
+// getKey is equal for two reports if the later replaces the earlier.
+func (r splitReport) getKey() uint64 { return uint64(r.Domain)<<1 | uint64(min(r.PolledEpoch, 1)) }
 
 // publishReport gives report to the first unsuspected voter of this host's site, or to the next one if no flood
 // has followed its last report. The host floods it itself if it concerns that site, or if there is no such voter.
@@ -56,7 +50,7 @@ func (s *splitDetector) publishReport(report splitReport) {
 		})
 	}
 	if len(collectors) == 0 {
-		s.reports.addReport(report)
+		s.addReport(report)
 		return
 	}
 	report.NeedsFlood = true
@@ -70,7 +64,7 @@ func (m *Monitor) handleSplitReport(_ hostid.Node, message *splitReport) error {
 	switch {
 	case !m.host.IsRunning():
 	case needsFlood:
-		m.reports.addReport(*message)
+		m.addReport(*message)
 	default:
 		for _, report := range append(others, *message) {
 			m.applyReport(report)
@@ -79,36 +73,31 @@ func (m *Monitor) handleSplitReport(_ hostid.Node, message *splitReport) error {
 	return nil
 }
 
-func (b *reportBatcher) addReport(report splitReport) {
-	b.unsent = slices.DeleteFunc(b.unsent, func(earlier splitReport) bool {
-		return earlier.Domain == report.Domain && (earlier.PolledEpoch == 0) == (report.PolledEpoch == 0)
-	})
-	if b.replica.Epoch(report.Domain) == nil || len(b.unsent) == maxReportCount {
+func (m *Monitor) addReport(report splitReport) {
+	if m.replica.Epoch(report.Domain) == nil {
 		return
 	}
-	b.unsent = append(b.unsent, report)
-	known, now := b.getSplitDetector(report.Domain), b.environment.Now()
-	isRefresh := report.IsUnreachable == b.IsDomainUnreachable(report.Domain)
+	known, delay := m.getSplitDetector(report.Domain), time.Duration(0)
+	isRefresh := report.IsUnreachable == m.IsDomainUnreachable(report.Domain)
 	if report.PolledEpoch != 0 {
-		isRefresh = now+refreshDelay < known.failedPollExpiry && slices.Equal(report.Silent, known.failedPoll.Silent) &&
-			report.PolledEpoch == known.failedPoll.PolledEpoch
+		isRefresh = m.environment.Now()+refreshDelay < known.failedPollExpiry &&
+			slices.Equal(report.Silent, known.failedPoll.Silent) && report.PolledEpoch == known.failedPoll.PolledEpoch
 	}
 	if isRefresh {
-		b.task.ScheduleWithin(refreshDelay)
-	} else {
-		b.task.ScheduleWithin(max(0, b.earliestFlood-now))
+		delay = refreshDelay
 	}
+	m.reports.Publish(report.getKey(), report, delay)
 }
 
-func (b *reportBatcher) floodReports() {
+func (m *Monitor) floodReports(reports map[uint64]splitReport) {
+	compareKeys := func(first, second splitReport) int { return cmp.Compare(first.getKey(), second.getKey()) }
 	batchSize := 1
-	if b.replica.Supports(replica.FeatureUnicastRounds) {
-		batchSize = maxReportCount
+	if m.replica.Supports(replica.FeatureUnicastRounds) {
+		batchSize = len(reports)
 	}
-	for batch := range slices.Chunk(b.unsent, batchSize) {
+	for batch := range slices.Chunk(slices.SortedFunc(maps.Values(reports), compareKeys), batchSize) {
 		message := batch[0]
 		message.Others = batch[1:]
-		b.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, message)
+		m.network.Broadcast(messaging.Fleet, messaging.KindSplitReport, message)
 	}
-	b.unsent, b.earliestFlood = nil, b.environment.Now()+reportInterval
 }

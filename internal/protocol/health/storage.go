@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/hoststate"
 )
 
 const (
@@ -31,9 +32,7 @@ type storageWatch struct {
 	// expiries holds, for other hosts, when the last announcement stops counting.
 	expiries map[hostid.Node]time.Duration
 	// unrelayed holds the hosts whose announcements have arrived since the last flood.
-	unrelayed     map[hostid.Node]bool
-	relayTask     *env.Task
-	earliestRelay time.Duration
+	unrelayed *hoststate.Publisher[hostid.Node, bool]
 }
 
 // storageFailure says that hosts are alive but cannot write to their disks. Without Nodes it means the sender.
@@ -75,8 +74,7 @@ func (w *storageWatch) handleStorageFailure(from hostid.Node, message *storageFa
 	maps.DeleteFunc(w.expiries, func(_ hostid.Node, expiry time.Duration) bool { return expiry <= now })
 	if len(nodes) == 0 {
 		nodes = []hostid.Node{from}
-		w.unrelayed[from] = true
-		w.relayTask.ScheduleWithin(max(0, w.earliestRelay-now) + w.environment.DrawDelay(announcementInterval/8))
+		w.unrelayed.Publish(from, true, w.environment.DrawDelay(announcementInterval/8))
 	}
 	for _, node := range nodes {
 		if w.replica.HasPeer(node) {
@@ -84,17 +82,11 @@ func (w *storageWatch) handleStorageFailure(from hostid.Node, message *storageFa
 		}
 	}
 	for _, node := range message.Nodes {
-		delete(w.unrelayed, node)
+		delete(w.unrelayed.Unsent, node)
 	}
 	return nil
 }
 
-func (w *storageWatch) relayFailures() {
-	if delay := w.network.DrawFloodDelay(); delay > 0 {
-		w.relayTask.Reschedule(delay)
-	} else if len(w.unrelayed) > 0 {
-		w.earliestRelay = w.environment.Now() + announcementInterval
-		w.network.Broadcast(messaging.Fleet, messaging.KindStorageFailure, storageFailure{slices.Sorted(maps.Keys(w.unrelayed))})
-		clear(w.unrelayed)
-	}
+func (w *storageWatch) relayFailures(nodes map[hostid.Node]bool) {
+	w.network.Broadcast(messaging.Fleet, messaging.KindStorageFailure, storageFailure{slices.Sorted(maps.Keys(nodes))})
 }

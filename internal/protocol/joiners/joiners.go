@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/hoststate"
 )
 
 // EntryJoiner holds a change as CBOR.
@@ -60,12 +61,12 @@ type List struct {
 	network     messaging.Network
 	state       *replica.Replica
 	syncLog     func(sequence uint64, done func(error))
-	floodTask   *env.Task
 	probeTask   *env.Task
 	// probeRetryDelay is the delay after the latest probes.
 	probeRetryDelay time.Duration
 	// joiners is in the order of their arrival. unflooded holds those that only their own peers know.
-	joiners, unflooded []Joiner
+	joiners   []Joiner
+	unflooded *hoststate.Publisher[Joiner, bool]
 	// unlisted holds the peers without a row that have had a link. A later epoch may have their predecessors.
 	unlisted []messaging.Peer
 }
@@ -73,7 +74,7 @@ type List struct {
 // New registers the list's handlers with network.
 func New(environment *env.Environment, network messaging.Network, state *replica.Replica, syncLog func(sequence uint64, done func(error))) *List {
 	l := &List{environment: environment, network: network, state: state, syncLog: syncLog}
-	l.floodTask = env.NewTask(environment, l.floodJoiners)
+	l.unflooded = hoststate.NewPublisher(environment, 0, network.DrawFloodDelay, l.floodJoiners)
 	l.probeTask = env.NewTask(environment, l.sendProbes)
 	messaging.Register(network, messaging.KindJoiners, l.handleFlood)
 	messaging.Register(network, messaging.KindPredecessorProbe, l.handleProbe)
@@ -130,27 +131,15 @@ func (l *List) matchNewMembers(previous, newest *epoch.Epoch) {
 func (l *List) recordJoiner(peer messaging.Peer, predecessor hostid.ID, linkedEpoch uint32) {
 	joiner := Joiner{peer.Node, peer.Name, peer.Endpoint, predecessor, linkedEpoch, peer.MachineID}
 	if l.addJoiner(joiner) {
-		l.scheduleFlood(joiner)
+		l.unflooded.Publish(joiner, true, floodDelay+l.environment.DrawDelay(floodDelay))
 	}
 }
 
-func (l *List) scheduleFlood(joiner Joiner) {
-	if l.unflooded = append(l.unflooded, joiner); !l.floodTask.IsScheduled() {
-		l.floodTask.Reschedule(floodDelay + l.environment.DrawDelay(floodDelay))
+func (l *List) floodJoiners(isUnflooded map[Joiner]bool) {
+	current := slices.DeleteFunc(l.ListJoiners(), func(joiner Joiner) bool { return !isUnflooded[joiner] })
+	if len(current) > 0 {
+		l.network.Broadcast(messaging.Fleet, messaging.KindJoiners, current)
 	}
-}
-
-func (l *List) floodJoiners() {
-	l.unflooded = slices.DeleteFunc(l.unflooded, func(joiner Joiner) bool { return !slices.Contains(l.joiners, joiner) })
-	if len(l.unflooded) == 0 {
-		return
-	}
-	if delay := l.network.DrawFloodDelay(); delay > 0 {
-		l.floodTask.Reschedule(delay)
-		return
-	}
-	l.network.Broadcast(messaging.Fleet, messaging.KindJoiners, l.unflooded)
-	l.unflooded = nil
 }
 
 func (l *List) handleFlood(_ hostid.Node, flooded *[]Joiner) error {
@@ -162,7 +151,7 @@ func (l *List) handleFlood(_ hostid.Node, flooded *[]Joiner) error {
 	}
 	for _, joiner := range *flooded {
 		l.addJoiner(joiner)
-		l.unflooded = slices.DeleteFunc(l.unflooded, func(own Joiner) bool { return own == joiner })
+		delete(l.unflooded.Unsent, joiner)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/backoff"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -15,12 +16,9 @@ import (
 // probeDelayPerMember spreads the probes of all hosts.
 const probeDelayPerMember = 5 * time.Millisecond
 
-// In a domain's first epoch, the delay between unanswered probes doubles within these limits. A
-// founder drops a probe that arrives before it has joined, and no further round may follow.
-const (
-	minProbeRetryDelay = 250 * time.Millisecond
-	maxProbeRetryDelay = 16 * time.Second
-)
+// probeBackoff separates the unanswered probes in a domain's first epoch. A founder
+// drops a probe that arrives before it has joined, and no further round may follow.
+var probeBackoff = backoff.Policy{Initial: 250 * time.Millisecond, Limit: 16 * time.Second}
 
 // probe asks the predecessor of Joiner whether it runs. The answer is the same message with IsAnswer.
 type probe struct {
@@ -43,7 +41,7 @@ func (l *List) scheduleProbes(domain hostid.Domain) {
 }
 
 func (l *List) sendProbes() {
-	l.probeRetryDelay = min(max(2*l.probeRetryDelay, minProbeRetryDelay), maxProbeRetryDelay)
+	l.probeRetryDelay = probeBackoff.ComputeNextDelay(l.probeRetryDelay)
 	for _, joiner := range l.ListJoiners() {
 		if !l.needsProbe(joiner) {
 			continue

@@ -25,7 +25,7 @@ var commandMutations = []Mutation{
 	removeGuard("reclaim-ignores-silent-joiner", "command/successors.go", "successors == nil", "true"),
 	removeGuard("restart-forgets-joiners", "joiners/joiners.go", "l.applyChange(saved)", ""),
 	removeGuard("joiner-needs-a-known-predecessor", "joiners/joiners.go", "l.matchNewMembers(change.Previous, change.Epoch)", ""),
-	removeGuard("joiner-is-not-flooded", "joiners/joiners.go", "l.network.Broadcast(messaging.Fleet, messaging.KindJoiners, l.unflooded)", ""),
+	removeGuard("joiner-is-not-flooded", "joiners/joiners.go", "l.network.Broadcast(messaging.Fleet, messaging.KindJoiners, current)", ""),
 	removeGuard("plan-ignores-silent-hosts", "command/plan.go", "len(silent) == 0 ||", "len(silent) >= 0 ||"),
 	removeTestedRule("delayed-proposal-applies", planningTests,
 		Edit{"protocol/planning/planning.go", "if message.BaseRevision != plan.Revision {", "if message.BaseRevision = plan.Revision; false {"}),

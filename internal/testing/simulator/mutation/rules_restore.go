@@ -9,7 +9,7 @@ func selectVerificationTest(pattern string) Test {
 // restoreMutations remove the rules against old disks.
 var restoreMutations = []Mutation{
 	removeTestedRule("no-change-count", selectVerificationTest("TestImageThatLacksOnly"),
-		returnEarly("protocol/changecount/changecount.go", "publishOwnCount()", "")),
+		returnEarly("protocol/changecount/changecount.go", "publishOwnCount(map[hostid.Node]struct{})", "")),
 	removeTestedRule("publish-unsynced-count", selectVerificationTest("TestPowerLossNeverLooksLikeARestore"),
 		Edit{"protocol/changecount/changecount.go", "t.host.SyncLog(sequence, func(err ", "t.host.SyncLog(0*sequence, func(err "}),
 	removeTestedRule("transfer-precedes-its-count", selectVerificationTest("TestImageThatLacksATransferIsStaleBefore"),
@@ -19,7 +19,7 @@ var restoreMutations = []Mutation{
 	removeTestedRule("count-is-not-relayed", selectVerificationTest("TestHostsThatWereNeverItsNeighbors"),
 		returnEarly("protocol/changecount/changecount.go", "relayIfUnlinked(node hostid.Node)", "")),
 	removeTestedRule("count-stays-with-neighbors", selectVerificationTest("TestOtherSitesKnowTheCounts"),
-		returnEarly("protocol/changecount/fleetrelay.go", "sendPeriodicCounts()", "")),
+		returnEarly("protocol/changecount/fleetrelay.go", "sendPeriodicCounts(counts countsByNode)", "")),
 	removeTestedRule("counts-are-not-fetched", selectVerificationTest("TestHostsThatJoinedLater"),
 		returnEarly("protocol/changecount/fleetrelay.go", "requestTable(neighbor hostid.Node)", "")),
 	removeTestedRule("round-records-no-count", selectVerificationTest("TestRowOfASuspendedHost"),
@@ -31,7 +31,7 @@ var restoreMutations = []Mutation{
 	removeTestedRule("change-causes-no-round", selectVerificationTest("TestOtherSitesKnowTheCounts"),
 		returnEarly("protocol/membership/changecounts.go", "hasUnansweredChange() bool", "false")),
 	removeTestedRule("keeper-passes-no-count-on", selectVerificationTest("WithoutAQuorumAndWithoutItsKeepers"),
-		returnEarly("protocol/changecount/changecount.go", "sendRelayedCounts()", "")),
+		returnEarly("protocol/changecount/changecount.go", "sendRelayedCounts(counts countsByNode)", "")),
 	removeTestedRule("new-keeper-gets-no-count", selectVerificationTest("TestNewKeepersGetTheCount"),
 		Edit{"protocol/changecount/changecount.go", "countReport{OwnCount: t.syncedCount, ", "countReport{"}),
 	removeTestedRule("confirm-without-a-keeper", selectVerificationTest("WaitsForASlowKeeper"),
