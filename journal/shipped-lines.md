@@ -66,7 +66,7 @@ The gap is about 9,200 lines. The first table keeps every behaviour. Its figures
 
 | Change | Lines | Condition |
 |---|---|---|
-| One back-off, one stall detector, one way to ask peers, one record per host | Up to 1,800 | The old message kinds stay while 4c224661 is a peer. |
+| One back-off, one stall detector, one way to ask peers, one record per host | Up to 1,800 | [Tried](peer-primitives.md): the last three saved 20. |
 | Delete `changecount/fleetrelay.go` and `statedir/migrate.go`'s support for a rollback | Up to 240 | 4c224661 is neither a peer nor a rollback target. |
 | `net/http` in place of fasthttp | Under 500 | About 40 µs more per request; see [the HTTP server](http-server.md). |
 
@@ -83,4 +83,4 @@ The second removes behaviour, so each row is a product decision. Its figures are
 | The Docker driver | 1,350 | Docker |
 | `ringlet recover` and closures | 1,640 | The space of a site that has lost its quorum |
 
-The first table and the first five cuts would reach about 70,000 at best. Only the loss of the last three, which are main features, would reach 66,000. So the next step is the peer primitives, measured by the mechanisms that they remove, and then the firewall evaluator, which the connectivity check partly replaces.
+The first table and the first five cuts would reach about 70,000 at best. Only the loss of the last three, which are main features, would reach 66,000. So the next step is the firewall evaluator, which the connectivity check partly replaces.

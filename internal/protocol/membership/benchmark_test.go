@@ -28,7 +28,7 @@ func BenchmarkFleet(b *testing.B) {
 		{"Join300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "a", 300) }},
 		{"JoinNewSite300", func(b *testing.B, f fleet) time.Duration { return f.joinHosts(b, "d", 300) }},
 		{"TenRounds", func(b *testing.B, f fleet) time.Duration { return f.runRounds(b, 10) }},
-		{"JoinWhileHostsDie", func(b *testing.B, f fleet) time.Duration { return f.joinWhileHostsDie(b, 500) }},
+		{"JoinWhileHostsDie", func(b *testing.B, f fleet) time.Duration { return f.joinWhileHostsDie(b, 500, time.Minute) }},
 		{"Export1000", func(b *testing.B, f fleet) time.Duration { return f.exportAddresses(b, 1000) }},
 		{"DestroyMember", func(b *testing.B, f fleet) time.Duration {
 			return f.destroyHost(b, listNonVoters(f.Cluster, f.site)[0])
@@ -145,9 +145,9 @@ func (f fleet) runRounds(b *testing.B, count int) (total time.Duration) {
 	return total
 }
 
-// joinWhileHostsDie joins joinerCount hosts to the large site in a minute. Every twentieth
+// joinWhileHostsDie joins joinerCount hosts to the large site within duration. Every twentieth
 // is destroyed at once. It returns the 99th percentile of the time to an address.
-func (f fleet) joinWhileHostsDie(b *testing.B, joinerCount int) time.Duration {
+func (f fleet) joinWhileHostsDie(b *testing.B, joinerCount int, duration time.Duration) time.Duration {
 	var latencies []time.Duration
 	for index := range joinerCount {
 		joiner, startedAt := f.AddHost("a"), f.Now()
@@ -167,7 +167,7 @@ func (f fleet) joinWhileHostsDie(b *testing.B, joinerCount int) time.Duration {
 			f.AfterFunc(5*time.Millisecond, advance)
 		}
 		f.AfterFunc(time.Millisecond, advance)
-		f.RunFor(time.Minute / time.Duration(joinerCount))
+		f.RunFor(duration / time.Duration(joinerCount))
 	}
 	f.measureUntil(b, func() bool { return len(latencies) == joinerCount })
 	slices.Sort(latencies)

@@ -29,22 +29,23 @@ func BenchmarkLargeSite(b *testing.B) {
 	f.RunFor(10 * time.Second)
 	f.runRounds(b, 2)
 	f.printCosts("a round", func() time.Duration { return f.runRounds(b, 1) })
+	// A whole minute needs over 19 GB.
+	f.printCosts("1,600 joins a minute (p99)", func() time.Duration { return f.joinWhileHostsDie(b, 400, 15*time.Second) })
+	countActive := func() int { return len(getEpoch(f.site[0]).ListActiveNodes()) }
+	activeCount := countActive()
 	f.printCosts("a fifth loses power", func() time.Duration {
 		failed := slices.Clone(f.site[len(f.site)*4/5:])
 		for _, host := range failed {
 			host.CutPower()
 		}
-		return f.measureUntil(b, func() bool { return len(getEpoch(f.site[0]).ListActiveNodes()) == len(f.site)-len(failed) })
+		return f.measureUntil(b, func() bool { return countActive() == activeCount-len(failed) })
 	})
 	f.printCosts("that fifth boots", func() time.Duration {
 		for _, host := range f.site {
 			host.Start()
 		}
-		return f.measureUntil(b, func() bool { return len(getEpoch(f.site[0]).ListActiveNodes()) == len(f.site) })
+		return f.measureUntil(b, func() bool { return countActive() == activeCount })
 	})
-	if !testing.Short() {
-		f.printCosts("joins for a minute (p99)", func() time.Duration { return f.joinWhileHostsDie(b, len(f.site)*8/25) })
-	}
 }
 
 // hostCost is what one operation has cost one host.
