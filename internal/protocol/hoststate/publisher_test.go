@@ -16,7 +16,7 @@ func TestPublisherBatchesPacesAndPostpones(t *testing.T) {
 	batches := map[time.Duration]map[string]int{}
 	publisher := hoststate.NewPublisher(clock.NewLoop(&scheduler, 1, func() {}), 5*time.Second,
 		func() time.Duration { return floodDelay }, func(batch map[string]int) { batches[scheduler.Now()] = batch })
-	for second, step := range map[time.Duration]func(){
+	for second, step := range map[int]func(){
 		0:  func() { publisher.Publish("a", 1, 9*time.Second) },
 		1:  func() { publisher.Publish("a", 2, time.Second); publisher.Publish("b", 1, time.Minute) },
 		3:  func() { publisher.Publish("c", 1, 0) },
@@ -24,7 +24,7 @@ func TestPublisherBatchesPacesAndPostpones(t *testing.T) {
 		30: func() { floodDelay = 2 * time.Second; publisher.Publish("e", 1, 0) },
 		33: func() { floodDelay = 0 },
 	} {
-		scheduler.AfterFunc(second*time.Second, step)
+		scheduler.AfterFunc(time.Duration(second)*time.Second, step)
 	}
 	for scheduler.RunNext(time.Hour) {
 	}
