@@ -1,0 +1,11 @@
+# 16,000 hosts on many machines
+
+## The questions
+
+One machine with 32 cores holds about 1,800 daemons, on one disk and without delay between the sites. That leaves three questions that only more machines can answer.
+
+1. **With 1,800 daemons on 36 machines, do at most 0.5% of the starts on hosts without a fault starve in `mass-failure`?** On one machine the share is 0.01% to 0.37%, but grants there cross no real network, and the data directories are in memory. The earlier figure, 6.2%, is from 36 machines of 8 cores with round trips of 30 to 80 ms between the sites, so this run uses the same.
+2. **Do 16,000 real daemons pass a burst, a mass join, a mass failure and a split (`zones-faults`) without a duplicate, a loss or a needless refusal?** They need about 1 TB of memory, and 1,100 cores at 16 daemons per core: 140 machines of 8 cores, with the 1,600 joiners.
+3. **Without faults (`zones`), what share of the starts starves, and what does a daemon cost?** Every host receives every record, so the cost depends on the whole fleet's rate of records, which a smaller fleet does not produce.
+
+The second and third runs wait until 1,800 daemons pass on 32 cores.
