@@ -165,19 +165,31 @@ func (p *Plan) ListUnmasqueradedPrefixes() (prefixes []netip.Prefix) {
 
 // validatePools returns an error unless changes could have produced Pools.
 func (p *Plan) validatePools() error {
-	rebuilt := Plan{Entries: p.Entries}
+	var prefixes []netip.Prefix
 	for index, pool := range p.Pools {
 		if len(pool.Ranges) == 0 || (index > 0 && pool.Name <= p.Pools[index-1].Name) {
 			return errors.New("the pools are empty, duplicated or not sorted")
 		}
+		if err := ValidatePoolName(pool.Name); err != nil {
+			return err
+		}
 		for _, listed := range pool.Ranges {
-			hasChanged, err := rebuilt.addPoolRange(PoolChange{Name: pool.Name, Prefix: listed.Prefix})
-			if err != nil {
+			if err := p.checkInsideBlock(listed.Prefix); err != nil {
 				return err
 			}
-			if !hasChanged || listed.State < RangePending || listed.State > RangeDraining {
-				return fmt.Errorf("cidr %s of pool %q is duplicated or has the state %d", listed.Prefix, pool.Name, listed.State)
+			if listed.State < RangePending || listed.State > RangeDraining {
+				return fmt.Errorf("cidr %s of pool %q has the state %d", listed.Prefix, pool.Name, listed.State)
 			}
+			prefixes = append(prefixes, listed.Prefix)
+		}
+	}
+	if len(prefixes) > MaxPoolRangeCount {
+		return fmt.Errorf("the pools have %d CIDRs, which exceeds the maximum of %d", len(prefixes), MaxPoolRangeCount)
+	}
+	slices.SortFunc(prefixes, func(first, second netip.Prefix) int { return first.Addr().Compare(second.Addr()) })
+	for index := 1; index < len(prefixes); index++ {
+		if prefixes[index-1].Overlaps(prefixes[index]) {
+			return fmt.Errorf("the pools' cidrs %s and %s overlap", prefixes[index-1], prefixes[index])
 		}
 	}
 	return nil

@@ -69,6 +69,8 @@ type poolRole struct {
 	network *poolNetwork
 	// usedAt is the last time at which the host is known to have requested or held an address of the pool.
 	usedAt time.Duration
+	// dialAt is when the host dials its second matchmaker, or env.DistantPast once it has.
+	dialAt time.Duration
 }
 
 // findMarket returns nil if the host has no market of pool.
@@ -96,9 +98,11 @@ func (r *Refill) openMarket(pool string) *market {
 		if own.updateElection() {
 			opened.handleTopologyChange(0)
 		}
+		opened.updateDials()
 		opened.scheduleEndOfUse()
 	})
 	opened.pool = &poolRole{refill: r, reporter: opened.reporter, base: base, network: network, usedAt: env.DistantPast}
+	opened.pool.dialAt = host.Now() + minDialDelay + time.Duration(host.Random.Int64N(int64(dialSpread)))
 	opened.balancer.pool, opened.demand.pool = opened.pool, opened.pool
 	// The allocator's count goes back to its own start, and includes the requests of earlier markets.
 	opened.demand.createdCount = host.ViewSpace().Counts().Created
@@ -196,7 +200,7 @@ func (r *Refill) handlePoolMessage(from hostid.Node, message poolMessage) error 
 func (r *Refill) keepLinks() {
 	var nodes []hostid.Node
 	for _, current := range r.markets {
-		for _, node := range current.topology.listKeptLinks() {
+		for _, node := range current.listKeptLinks() {
 			if !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
 			}
@@ -264,14 +268,19 @@ func (d *demand) usesPool() bool {
 }
 
 // computeMinTimeout grows with the host's pools that have pending orders, so that they share one rate of retries.
+// A matchmaker also gets longer for its first answer, because a few of them serve a whole burst of first starts.
 // It is 0 for the default pool, whose p is nil.
 func (p *poolRole) computeMinTimeout() (timeout time.Duration) {
 	if p == nil {
 		return 0
 	}
 	isPending := func(sent *sentOrder) bool { return sent.state != hasEnded }
+	isUnanswered := func(sent *sentOrder) bool { return isPending(sent) && !sent.isAnswered }
 	for _, other := range p.refill.markets[1:] {
-		if other.pool != p && slices.ContainsFunc(other.requester.orders, isPending) {
+		switch orders := other.requester.orders; {
+		case other.pool == p && slices.ContainsFunc(orders, isUnanswered):
+			timeout += exportTimeout
+		case other.pool != p && slices.ContainsFunc(orders, isPending):
 			timeout += 2 * minOrderTimeout
 		}
 	}
