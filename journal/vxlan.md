@@ -31,7 +31,7 @@ A container's reply to a remote host must not leave in plain form: a cloud drops
 |---|---|
 | An address of the block for each host, as flannel and Calico have | Rejected: it takes 1.6% of a /12 at 16,000 hosts, and fails on a full host. `leave`, `import` and the collection would each need an exception. |
 | The advertised address on the tunnel's interface | Rejected: the daemon would not notice that the uplink has lost it. |
-| Source NAT to the advertised address, and a routing rule that sends containers' packets for a member's address through the tunnel | Chosen. It also covers kube-proxy's masquerading, which would pick the first address of any interface. IPv6 uses an address that embeds the IPv4 one. The rule costs about 4% of the kernel's time per packet. |
+| Source NAT to the advertised address, and a routing rule that sends containers' packets for a member's address through the tunnel | Chosen. It also covers kube-proxy's masquerading, which would pick the first address of any interface. IPv6 uses an address that embeds the IPv4 one. The rule costs [a tenth of the kernel's time](#measurements) per packet. |
 
 The interface still has a link-local address, because a loose reverse path filter is strict on an interface without any.
 
@@ -47,17 +47,53 @@ One prerouting chain sees every packet after destination NAT and before source N
 
 ## Loops
 
-A previous owner relays by its own routes. If the new owner has not yet learned of the grant, it sends the packet back. Two VNIs could forbid a second relay, but an address can move twice before a sender catches up. So a relayed packet's TTL is lowered to 4: it passes three previous owners, and crosses a loop twice instead of about 30 times. A loop between two hosts on one link is as it was with `all`.
+A previous owner relays by its own routes. If the new owner has not yet learned of the grant, it sends the packet back.
+
+| Option | Result |
+|---|---|
+| Two VNIs, of which the second forbids a relay | Rejected: an address can move three times before a sender catches up. |
+| The first relay lowers the TTL to 4 | The first design. A packet still crossed a loop twice, and a loop between two hosts on one link ran until its TTL ended. |
+| Never relay to the host that sent the packet | nftables cannot read a route's tunnel destination, nor compare two values of a packet. |
+| A donor keeps its blackhole until the recipient confirms its routes | Not built: it needs a message, and a third host that learns of the grant by gossip would have to wait too. |
+| The TTL numbers the relays, and a host recognizes a packet that returns | Chosen. |
+
+There are at most three relays, so a packet can meet only its sender or its first relay again before it is dropped anyway. The sender's host finds the source among its own containers, with a route lookup that only packets with a TTL of at most 4 reach. The first relay keeps each pair of source and destination in a set for a second, and refuses to be that pair's third relay. Direct hops of `auto` count as relays too. `TestNoHostForwardsAPacketTwice` counts the packets that each host sends on seven cyclic paths, in both families and modes.
+
+While the set is full, at 65,535 pairs, a new pair's packet can pass its first relay twice. Without a tunnel there are no such rules, and only the TTL ends a loop.
 
 ## Measurements
 
 `go test -run '^$' -bench . -benchtime 1x ./internal/runtime/routes`, and `BenchmarkTunnel` and `BenchmarkGrantedAddress` in `test/containers`. [The manual](../docs/routing.md#performance) has the figures.
 
-**The tunnel misses its target** of 5% against a link that is configured by hand. That link has connection tracking and masquerading, but no filter of senders and no routing rule. A profile of the round trip attributes about 6% of the busy time to nftables and 4% to the routing rule. The benchmark's round trip has no wire and no wake-up, so it shows the largest possible ratio. Removing one part at a time gave no usable figures, because the machine's noise was larger than each part. Still to try: compare interfaces by index, merge the two prerouting chains, and omit the rule while no peer is behind the tunnel.
+**The tunnel misses its target** of 5% against a link that is configured by hand. That link has connection tracking and masquerading, but no filter of senders and no routing rule. The benchmark's round trip has no wire and no wake-up, so it shows the largest possible ratio.
+
+The first attempts to time single parts were lost in the machine's noise. Alternating after every 50 round trips, 300 to 800 times, repeats within about 0.02. Each row changes the running hosts by hand, and includes the rows above it. The figures are ratios of the round trip to that of the plain link.
+
+| Change | Ratio | Own gain |
+|---|---|---|
+| None | 1.20 | |
+| The plain link's hosts once had a routing rule too | 1.11 | 0.09 |
+| The first rule accepts all but UDP between containers | 1.09 | 0.02 |
+| The second prerouting chain accepts untracked packets at once, in place of a merged chain | 1.10 | None |
+| Interfaces by index in the forward chain | 1.10 | None |
+| No chains that bypass connection tracking, and a prerouting chain of two rules | 1.09 | None. The chains cost what the tracking does. |
+| No forward chain, which permits loops | 1.08 | 0.01 |
+| No nftables table, which admits any sender | 1.03; 1.02 in another run | 0.05 |
+| No macvlan interface, in that other run | 1.02 | None |
+| A forwarding entry and a neighbour instead of `external` and the nexthop object | 0.99 | 0.03 |
+
+So two things cost nearly all of it:
+
+- **The routing rule,** even if no packet matches it, and after its deletion. The first rule of a namespace splits the local and the main table for good, and every lookup then walks the rules. The daemon now adds a family's rule only with that family's first route to a host, so IPv4 between hosts on one link is spared the 0.09. With a peer behind a router the rule stays. A route with a `tos` selector in the main table could replace it, but needs four bits of the packet mark to restore the packet's own field, and would show members' addresses to routing daemons. It was not built, because the row with 1.11 is its limit. With that cost removed, the throughput was 96% of the plain link's instead of 91%.
+- **The first filter chain,** however short. The plain link runs no nftables rule for an established connection. NAT chains would cost nothing, but see only a flow's first packet, so a forged packet could join a member's flow. This kernel has no flowtables. A BPF program on every uplink and container interface was not tried.
+
+The early accept was not kept: its gain is at the limit of the measurement, and it is wrong for a member whose address is inside a block.
 
 ## IPv6 routes and the kernel's walk
 
-The kernel walks all IPv6 routes of a namespace whenever an interface comes up. The tunnel's IPv6 routes are in the host's namespace, so a dual-stack start in a large fleet was as slow as with `all`. The layout lets them move without a change on the wire: a second macvlan interface of `ringlet-vxlan` can be in another namespace, which holds the nexthop objects and the routes, while the host has one route to that namespace. A prototype with `ip` commands carried packets:
+The kernel walks all IPv6 routes of a namespace when an interface comes up or is deleted, and the tunnel's routes are in the host's namespace. On Linux 6.8 and later, ADD [avoids that walk](busy-host.md#the-walk-of-all-ipv6-routes) in every mode. A DEL still causes two, and on an older kernel an ADD causes one.
+
+The routes could move without a change on the wire: a second macvlan interface of `ringlet-vxlan` can be in another namespace, which holds the nexthop objects and the routes, while the host has one route to that namespace. A prototype with `ip` commands carried packets:
 
 | 150,000 IPv6 routes | `ip link set up` of a veth, median of 21 |
 |---|---|
@@ -65,7 +101,7 @@ The kernel walks all IPv6 routes of a namespace whenever an interface comes up. 
 | In the host's namespace | 30 ms |
 | In a second namespace | 3.4 ms |
 
-That was not built. It needs a mount that outlives the daemon and the chart's pod, and would not cover direct or BGP routes. ADD now [avoids the walk itself](busy-host.md#the-walk-of-all-ipv6-routes), in every mode. The second namespace would still spare DEL its two walks.
+That was not built. It needs a mount that outlives the daemon and the chart's pod, and would not cover direct or BGP routes. It would now spare only DEL its two walks.
 
 ## Wrong guesses
 
