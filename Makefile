@@ -4,8 +4,7 @@ export CGO_ENABLED := 0
 
 # Builds the executables into bin/.
 build:
-	go build -trimpath -o bin/ ./cmd/ringlet ./cmd/ringlet-kubernetes ./cmd/ringlet-testbed
-	go build -trimpath -ldflags "-s $$(packaging/plugin-ldflags.sh)" -o bin/ ./cmd/ringlet-ipam ./cmd/ringlet-veth
+	go build -trimpath -o bin/ ./cmd/...
 
 # -count=1 disables the test cache, which cannot see the sources of the executables that tests build.
 GO_TEST := go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 -timeout 30m

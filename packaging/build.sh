@@ -17,7 +17,7 @@ export CGO_ENABLED=0
 go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/usr/bin/ringlet" ./cmd/ringlet
 mkdir -p "$root/usr/lib/cni"
 for plugin in ringlet-veth ringlet-ipam; do
-	go build -trimpath -ldflags "-s $(packaging/plugin-ldflags.sh)" -o "$root/opt/cni/bin/$plugin" "./cmd/$plugin"
+	go build -trimpath -ldflags -s -o "$root/opt/cni/bin/$plugin" "./cmd/$plugin"
 	# Debian's containerd looks for plugins in /usr/lib/cni.
 	ln -s "../../../opt/cni/bin/$plugin" "$root/usr/lib/cni/$plugin"
 done

@@ -14,8 +14,7 @@ root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 
 export CGO_ENABLED=0
-go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/image/" ./cmd/ringlet ./cmd/ringlet-kubernetes
-go build -trimpath -ldflags "-s $(packaging/plugin-ldflags.sh)" -o "$root/image/" ./cmd/ringlet-ipam ./cmd/ringlet-veth
+go build -trimpath -ldflags "-s -X ringlet/internal/cli.version=$version" -o "$root/image/" ./cmd/ringlet ./cmd/ringlet-ipam ./cmd/ringlet-veth ./cmd/ringlet-kubernetes
 install -m 755 packaging/fence-hook.sh packaging/kubernetes/kubernetes-fence-hook.sh "$root/image"
 # Garbage collection finds the runtime's socket through these links, since the pod shares the
 # node's PID namespace. Mounting the directories would also mount every container's file system.

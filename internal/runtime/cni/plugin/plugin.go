@@ -16,7 +16,6 @@ import (
 
 	"github.com/valyala/fastjson"
 
-	"ringlet/internal/platform/priority"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/spool"
 )
@@ -84,9 +83,6 @@ func (c *invocation) runPlugin(input io.Reader) int {
 
 func (c *invocation) runCommand(input io.Reader) (*fastjson.Value, error) {
 	command := c.getenv("CNI_COMMAND")
-	if command != "ADD" && command != "DEL" {
-		priority.RestoreDefault()
-	}
 	var result *fastjson.Value
 	var run func() error
 	minVersion, timeout := supportedVersions[0], requestTimeout

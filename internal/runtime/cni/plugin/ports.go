@@ -12,7 +12,6 @@ import (
 	"github.com/valyala/fastjson"
 
 	"ringlet/internal/platform/hostport"
-	"ringlet/internal/platform/priority"
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 )
@@ -159,7 +158,6 @@ func (d vethDriver) checkPublishedPorts(pair *veth.Pair, addresses []netip.Addr)
 
 // removePortmapMappings frees the host ports at once. The daemon would only before the addresses are reused.
 func removePortmapMappings(addresses []netip.Addr) {
-	priority.RestoreDefault()
 	ctx, cancel := context.WithTimeout(context.Background(), portmapRemovalTimeout)
 	defer cancel()
 	_ = hostport.RemovePortmapMappings(ctx, addresses) // See portmapRemovalTimeout.

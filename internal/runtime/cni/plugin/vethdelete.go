@@ -7,7 +7,6 @@ import (
 
 	"github.com/valyala/fastjson"
 
-	"ringlet/internal/platform/priority"
 	"ringlet/internal/platform/veth"
 	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/cni/ipmasq"
@@ -76,7 +75,6 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 	if d.hasPublishedPorts() {
 		removePortmapMappings(listAllocatedAddresses(allocation))
 	}
-	priority.RestoreDefault()
 	attachment, _ := cni.ParseAllocationID(entry.ID)
 	if err := ipmasq.RemoveRules(attachment, d.deadline); err != nil {
 		return false, newError(codeTryAgainLater, "remove the ipMasq rules of %q: %v", entry.ID, err)
