@@ -20,8 +20,10 @@ const (
 	// MaxSmallSiteSize is the member count up to which a site is small.
 	MaxSmallSiteSize = 16
 	// A site is a spoke if the largest site has at least this many times its members.
-	smallSiteRatio = 3
-	largeSiteRatio = 32
+	// The middle ratio keeps a small site a spoke while it replaces hosts, or grows a little.
+	smallSiteRatio  = 3
+	middleSiteRatio = 8
+	largeSiteRatio  = 32
 )
 
 // Layout is the division under one set of epochs. It is immutable.
@@ -39,24 +41,29 @@ func ComputeLayout(epochs []*epoch.Epoch) *Layout {
 			counts[newest.Site] += len(newest.Members)
 		}
 	}
-	sites := slices.SortedFunc(maps.Keys(counts), func(first, second string) int {
-		return cmp.Or(cmp.Compare(counts[second], counts[first]), cmp.Compare(first, second))
-	})
-	layout := &Layout{memberCounts: counts}
-	for rank, site := range sites {
-		ratio := largeSiteRatio
-		if layout.IsSmall(site) {
-			ratio = smallSiteRatio
-		}
-		if rank < MaxCount && ratio*counts[site] > counts[sites[0]] {
-			layout.Hubs = append(layout.Hubs, site)
-		} else {
-			layout.Spokes = append(layout.Spokes, site)
-		}
+	largestCount := 0
+	for _, count := range counts {
+		largestCount = max(largestCount, count)
 	}
-	slices.Sort(layout.Hubs)
-	slices.Sort(layout.Spokes)
+	layout := &Layout{memberCounts: counts, Spokes: slices.Sorted(maps.Keys(counts))}
+	candidates := slices.DeleteFunc(slices.Clone(layout.Spokes), func(site string) bool {
+		return selectRatio(counts[site])*counts[site] <= largestCount
+	})
+	slices.SortStableFunc(candidates, func(first, second string) int { return cmp.Compare(counts[second], counts[first]) })
+	layout.Hubs = slices.Sorted(slices.Values(candidates[:min(len(candidates), MaxCount)]))
+	layout.Spokes = slices.DeleteFunc(layout.Spokes, layout.IsHub)
 	return layout
+}
+
+func selectRatio(memberCount int) int {
+	switch {
+	case memberCount <= MaxSmallSiteSize:
+		return smallSiteRatio
+	case memberCount <= 2*MaxSmallSiteSize:
+		return middleSiteRatio
+	default:
+		return largeSiteRatio
+	}
 }
 
 // IsHub reports whether site is a hub. A site without members is none.

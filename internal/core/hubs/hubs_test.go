@@ -27,7 +27,9 @@ func TestHubsAreTheLargestSites(t *testing.T) {
 		{[]int{1, 0}, 1},
 		{[]int{2, 2, 1}, 3},
 		{[]int{3, 1, 1}, 1},
-		{[]int{900, 600, 30}, 3},
+		{[]int{900, 600, 33}, 3},
+		{[]int{200, 30}, 2},
+		{[]int{140, 90, 17}, 2},
 		{[]int{7000, 4000, 3000, 40, 16, 1}, 3},
 		{slices.Repeat([]int{1}, 100), MaxCount},
 	} {

@@ -119,7 +119,7 @@ func (r *Recorder) recordOwnership(records ring.Records) {
 		switch {
 		case record.Owner.Node == r.Source.Node && r.owned.CountInSpan(record.Span) < record.Count():
 			r.owned.AddSpan(record.Span)
-		case record.Owner.Node != r.Source.Node && r.owned.IntersectsWithInterval(uint64(record.First), uint64(record.End)):
+		case record.Owner.Node != r.Source.Node && r.owned.CountInSpan(record.Span) > 0:
 			event.Kind = timeline.Lost
 			r.owned.RemoveSpan(record.Span)
 		default:
