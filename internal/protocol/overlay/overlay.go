@@ -186,6 +186,9 @@ func (o *Overlay) handleEstablished(l *link) {
 	if l.purpose == purposeDirect {
 		return
 	}
+	if findLink(o.links.standing, l.peer.Node) != nil && o.links.findGossipLink(l.peer.Node) != nil {
+		o.standing.scheduleMaintenance()
+	}
 	if l.purpose.isGossip() {
 		if len(o.links.gossip) == 1 {
 			o.observers.recordReconnection()

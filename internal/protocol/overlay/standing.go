@@ -71,8 +71,10 @@ func (s *standingLinks) maintainLinks() {
 	var due []*standingTarget
 	for _, target := range s.targets {
 		switch outbound := target.outbound; {
+		case outbound != nil && outbound.isEstablished && !outbound.isClosed:
+			s.releaseIfRedundant(outbound)
 		case outbound != nil && !outbound.isClosed:
-			if !outbound.isEstablished && (outbound.isAccepted || now < outbound.openedAt+minStandingBackoff) {
+			if outbound.isAccepted || now < outbound.openedAt+minStandingBackoff {
 				handshakeCount++
 			}
 		case s.links.findLastingLink(target.node) != nil:
@@ -92,6 +94,23 @@ func (s *standingLinks) maintainLinks() {
 			s.dialTarget(target, member)
 		}
 	}
+}
+
+// releaseIfRedundant closes a standing link beside a gossip link to the same peer, which both hosts prefer.
+// It waits until the frames that the peer has sent before that gossip link have arrived.
+func (s *standingLinks) releaseIfRedundant(outbound *link) {
+	gossip := s.links.findGossipLink(outbound.peer.Node)
+	if gossip == nil || gossip.isSurplus {
+		return
+	}
+	// The peer closes a surplus link after surplusLinkDelay.
+	delay := gossip.establishedAt + 2*surplusLinkDelay - s.environment.Now()
+	if delay > 0 {
+		s.task.ScheduleWithin(delay)
+		return
+	}
+	s.countEvent("overlay.redundant_links_closed")
+	s.links.releaseLink(outbound)
 }
 
 func (s *standingLinks) dialTarget(target *standingTarget, member *epoch.Member) {

@@ -90,3 +90,20 @@ func TestUnsyncedMessageReachesAHostWhoseDiskHasFailed(t *testing.T) {
 	}
 	assert.Len(t, receiver.deliveries, 20)
 }
+
+func TestStandingLinkClosesBesideALaterGossipLink(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, smallCIDR, 16)
+	origin := f.hosts[0]
+	target := f.findNonNeighbor(origin)
+	origin.KeepLinks([]hostid.Node{target.peer.Node})
+	f.runFor(settleTime)
+	require.Len(t, origin.links.standing, 1)
+	f.killHosts(slices.DeleteFunc(slices.Clone(f.hosts), func(other *host) bool { return other == origin || other == target })...)
+	for range 300 {
+		f.runFor(50 * time.Millisecond)
+		require.True(t, isLinked(origin, target) && isLinked(target, origin))
+	}
+	assert.Empty(t, origin.links.standing)
+	assert.Empty(t, target.links.standing)
+}
