@@ -9,3 +9,17 @@ One machine with 32 cores holds about 1,800 daemons, on one disk and without del
 3. **Without faults (`zones`), what share of the starts starves, and what does a daemon cost?** Every host receives every record, so the cost depends on the whole fleet's rate of records, which a smaller fleet does not produce.
 
 The second and third runs wait until 1,800 daemons pass on 32 cores.
+
+## 1,800 daemons on 36 machines
+
+`mass-failure` on f6da04c7, one run, 25 core-hours. The data directories were on disk, and the partitions were nftables rules on each machine. The machines lost 12% of their time to steal (31% at most), and were 69% idle. Their speeds differ by up to a factor of 2.
+
+| Measure | 4c224661, measured earlier | f6da04c7 | Target |
+|---|---|---|---|
+| Duplicates, losses, needless refusals | 0, 0, 51 | 0, 0, 0 | 0, 0, 0 |
+| Starved on hosts without a fault | 6.2% | 0.15% | 0.5% |
+| Late on those hosts | 23% | 4.8%, with a p99 of 12 ms for a bare fdatasync | |
+| CPU per daemon | | 2.6% of a core | |
+| Sent per daemon | | 27 kB/s | |
+
+**The answer is yes, but the run found a cost that one machine had hidden.** The hosts pulled 281 million records for 48 million new ones, in 48,000 catch-ups. On one machine they pull about 22 million, in 5,000, and send 9 kB/s.
