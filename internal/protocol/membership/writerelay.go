@@ -18,7 +18,7 @@ const (
 	// surplusVoterCount voters more than a majority get a request that needs only a majority. The
 	// others get it unless that majority and a spare voter have acknowledged it within majorityTimeout.
 	surplusVoterCount = 2
-	majorityTimeout   = 50 * time.Millisecond
+	majorityTimeout   = 100 * time.Millisecond
 )
 
 // writeRelay passes a request on to the other voters, and returns their acknowledgements to its sender in few messages.
