@@ -15,9 +15,15 @@ An idle host met 10 ms, but the benchmarks omitted what a host does during a dep
 | Dual-stack ADD beside 35,000 CIDRs, against one without | 42, 40, 41; 5.8, 5.4, 5.5 | 7.8, 8.3, 8.5; 1.10, 1.20, **1.37** | 1.25 |
 | ADD on saturated cores | 27, 21, 24; 1.18, 1.10, 1.01 | 26, 26, 26; **1.08, 1.12, 1.08** | 0.9 |
 | DEL | 35, 53, 33; 1.05, 1.09, 1.10 | 8.8, 8.0, 7.4; **0.26, 0.25, 0.24** | 0.15 |
-| One allocation at the socket, against a80d4a5 | 0.53, 0.53, 0.56 | **0.68, 0.63, 0.74** | no slower |
 
-The burst of 500 ADDs needs 8 cores. On 3 it overloads the floor too (a median of 339 ms), so it was not compared.
+Two rows are measured against a80d4a5, on 8 cores of that machine. The target of both is to be no slower, and **both miss it.**
+
+| | a80d4a5 | Now |
+|---|---|---|
+| One allocation at the socket: median; its ratio to the floor | 0.43, 0.44, 0.44; 1.25, 1.28, 1.22 | **0.49, 0.48, 0.48**; 1.22, 1.32, 1.28 |
+| 500 ADDs in 1 s: p99; the floor's p99 | 8.4, 6.4, 8.0; 5.9, 4.6, 6.5 | 7.0, **9.7, 9.0**; 5.8, 6.8, 8.2 |
+
+In both, the floor was usually slower beside the present daemon too. Its background work is one candidate, and was not isolated.
 
 The first row had worse runs too: 12.0 ms (1.79) against 567 ms during a peak of the machine's load, and 5.9 (1.35) and 8.4 (1.71) with a first version of the scenario. That version began each ADD when its DEL returned, so ours met a kernel that was still deleting the pair, and the floor's did not. Its rounds were also so short that 4c224661 had a median of 6 ms. Each ADD now begins 50 ms after its DEL.
 
@@ -67,7 +73,7 @@ A process cannot exit while a thread is in that call. So the daemon makes it, an
 | Deleting in groups | Ten pairs hold the lock for 7 ms instead of 16, but each DEL would wait for its group. |
 | A forked child of the plugin | Not built. It needs no daemon, but runs Go code after a raw fork, and leaves a process for init to reap. |
 
-**The target is missed.** The floor was 28 to 33 ms here, so 0.15 allows 4 to 5 ms. That is about the start of a Go program and the sync of the release, which stays. A DEL with a published port still takes 28 ms, because the plugin's exit waits until the kernel has freed its rules. The daemon could delete those too: list them, check the pair's index, and delete by handle.
+**The target is missed.** The floor was 28 to 33 ms here, so 0.15 allows 4 to 5 ms. A DEL of 6.6 ms, which was 0.22 times its floor, spent 3.7 on the start and the exit of the process, 0.6 on its input, its lock and netlink, 0.9 on the deletion, 0.15 on the spool and 1.1 on the durable release. So the target needs both waits to vanish. A prototype that released the address during the deletion reached 0.26 and 0.25, against 0.28 and 0.30. It was not kept, because a scan could then find the address on its interface, and a failed DEL would have released it. A DEL with a published port still takes 28 ms, because the plugin's exit waits until the kernel has freed its rules. The daemon could delete those too: list them, check the pair's index, and delete by handle.
 
 ## The walk of all IPv6 routes
 
@@ -92,8 +98,37 @@ Wrong guesses:
 
 It is the inode's block, on ext4 without a journal. Since Linux 6.13, a `stat` makes the next write take a fine-grained timestamp, so the check of [N15](bug-n15-partial-overwrite.md) dirties the inode in every commit, instead of once per clock tick. A build without that check took 1.23 and 1.21 times the floor, against 1.53 and 1.51 with it, and 1.17 and 1.12 for a80d4a5.
 
-**It stays.** Checking only once per tick would miss foreign writes that these kernels now detect. It would gain only above 250 commits a second, and [with a journal](local-path.md#the-hidden-inode-write) a commit has two requests anyway. A synchronous inotify check would be as strict, but needs the present check as its fallback.
+The commit now reads the events of an inotify watch instead, which no thread polls. A write through a memory mapping raises no event, so the change time becomes the check again once another process has opened the file. That also serves a daemon that gets no inotify instance. Checking the change time only once per tick was rejected, because it would miss foreign writes that these kernels now detect.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The watch | Disk requests per commit; a80d4a5 has 2.23 | 3.01 | 2.24 |
+| | Median in the same run; a80d4a5 has 0.57 | 0.73 | 0.63 |
+| A request no longer takes the mutex under which the stale flows' files are written and deleted | p99, in separate runs; a80d4a5 has 0.7 to 1.2 | 1.6, 5.2, 2.6 | 0.9, 0.8, 0.8 |
+| Both | Median against the floor, alternately; a80d4a5 has 1.12, 1.20, 1.19 | 1.49, 1.52, 1.52 | 1.23, 1.17, 1.24 |
+
+The p99 before the second change is from a time of higher load. Without either change it was 0.9 to 1.0 in the runs of the last row, so that gain is not established. The address history was the first suspect for the slowest requests, but its append holds no lock that a request takes.
+
+| Not kept | Result |
+|---|---|
+| `O_DIRECT`, `RWF_DSYNC`, or both | A bare commit took 271 to 281 µs in all four forms. |
+| No check of the paths before the write | 0.535, 0.637 and 0.680 ms, against 0.540, 0.653 and 0.751, and 0.521, 0.641 and 0.702 for a80d4a5. That is about the remaining gap. The check stays, because it keeps a refused change off a disk that is no longer mounted. |
+| No file for each address with stale flows | A tenth of the daemon's processor time in a profile, but no gain in the median |
 
 ## Saturated cores
 
-**The target is missed.** The floor is a Go program too, and its start takes most of the time. In single runs, against 1.12 for the unchanged plugin, a scheduler slice of 0.1 ms in `init` gave 1.09, and `SCHED_FIFO` 0.98. Neither was kept. A prototype that forwards the command to the daemon before the Go runtime starts reached 0.9. It needs assembly for each architecture, and a daemon that sees the runtime's mounts, and was not built out. A CPU weight for the container runtime, in whose cgroup the plugin runs, halved the time in that study.
+**The target is missed.** The floor is a Go program too, and its start takes most of the time. A change of priority in `init` comes too late: against 1.12, a slice of 0.1 ms gave 1.09, and `SCHED_FIFO` 0.98. So six instructions at the executable's entry point made the system call before the Go runtime starts, and every thread inherited it.
+
+The scenario `saturated` has the busy loops in the plugin's scheduling group. `groups` gives each loop its own, as containers have. Each figure is one run's ratio to the floor.
+
+| At the entry point | `saturated` | `groups` | 500 ADDs in 1 s, p99 in ms |
+|---|---|---|---|
+| Nothing | 1.16 | 1.16 | 7.0, 9.7, 9.0 |
+| A slice of 0.1 ms | 0.97 | 1.19, 1.25 | |
+| Nice −20; in `groups` with that slice | 0.76 | 2.71 | |
+| `SCHED_RR` at priority 1 | 0.57 | 0.53 | 13.7, 12.6, 13.8 |
+
+- The nice value would have met the target in the first scenario, and harmed real hosts. The likely cause is that it takes its group's whole weight from the other threads of that group.
+- `SCHED_RR` meets the target in both, but makes a burst late on a host that has spare cores. Probably the kernel places a real-time thread without regard to ordinary ones, so the plugins preempt the daemon and their caller. A burst is the main job, so it lost. Commit 730df8cd has it, for amd64 and arm64, and 9141d8f9 removes it. Choosing it only while `/proc/loadavg` shows saturation was not built: a burst can itself look like that.
+
+A prototype that forwards the command to the daemon before the Go runtime starts reached 0.9. It needs a daemon that sees the runtime's mounts, and was not built out. A CPU weight for the container runtime, in whose cgroup the plugin runs, halved the time in that study.
