@@ -27,6 +27,8 @@ const (
 	// founderTimeout, plus founderTimeoutPerHost for each host that has.
 	founderTimeout        = 300 * time.Millisecond
 	founderTimeoutPerHost = time.Millisecond
+	// maxUnacceptedBytes limits the proposals in flight. The overlay drops the messages beyond 8 MiB that wait for dials.
+	maxUnacceptedBytes = 6 << 20
 )
 
 // InitOptions are the parameters of Init.
@@ -65,6 +67,8 @@ type initRun struct {
 	// proposer is nil between attempts, and value until the attempt has proposed.
 	proposer *paxos.Proposer
 	value    []byte
+	// unasked holds the acceptors that have not been sent value.
+	unasked  []hostid.Node
 	founders map[hostid.Node]messaging.Peer
 }
 
@@ -218,9 +222,17 @@ func (f *Founder) proposeFirstState(run *initRun) {
 		}
 		return codec.Encode(f.createFirstState(run.calls[0].options, peers))
 	})
-	for _, node := range slices.Sorted(maps.Keys(run.acceptors)) {
+	run.unasked = slices.Sorted(maps.Keys(run.acceptors))
+	f.sendProposals(run, max(1, maxUnacceptedBytes/len(run.value)))
+}
+
+// sendProposals asks up to count further acceptors, and restarts the timeout.
+func (f *Founder) sendProposals(run *initRun, count int) {
+	count = min(count, len(run.unasked))
+	for _, node := range run.unasked[:count] {
 		f.network.Send(node, messaging.KindInitProposal, proposal{Ballot: run.proposer.Ballot(), Value: run.value})
 	}
+	run.unasked = run.unasked[count:]
 	f.awaitInitReplies(run)
 }
 
@@ -239,6 +251,8 @@ func (f *Founder) handleInitAcceptance(from hostid.Node, message *acceptance) er
 			f.DeleteUsedToken()
 		}
 		f.finishInit(err)
+	case len(run.unasked) > 0:
+		f.sendProposals(run, 1)
 	}
 	return nil
 }
