@@ -111,3 +111,5 @@ Having non-voters was not enough: the fourth bug survived 3,000 schedules, becau
 Restores under load found a real limit. An export that a voter stores but no ring shows yet proves nothing about the restored disk, so the host allocates the address and the next round gives it away. A downtime of 15 s did not hide it: in one schedule the host's absence cost its site the quorum, so no round ran. Detecting it would need the voters' stored writes at every boot. It is now a stated assumption, and the schedules stay within it.
 
 Tests that pinned a failing seed were replaced by scenarios. Each new action changes every schedule, so they had stopped testing their faults.
+
+After the rounds were redesigned, no schedule detected `paxos-ignores-promise` or `omit-pending-export`. One schedule in six now has an action for each (`schedule/quorums.go`), drawn from a generator of its own so that the others stay as they were. Of the first 700 seeds, 37 detect the first mutation and 4 the second.

@@ -58,6 +58,6 @@ Hosts no longer see each other's reports, so more of them dial a voter. The othe
 ## Not done
 
 - An epoch still copies the table's pointers, and an answer reads the table once to find suspended members. Neither sorts or hashes it. A voter hashes the fleet's machine IDs after each epoch of its own domain.
-- Nothing was measured with 303 domains, or with a site of 5,000 hosts.
+- Nothing was measured with 303 domains. A [site of 5,000 hosts](large-site.md) was simulated later.
 - A site without any running voter still probes its members with a flood of that site.
 - The two kinds of answer remain, as do the three kinds of probe: they differ in what must precede them, and commit 4c224661 sends them. They share their code.
