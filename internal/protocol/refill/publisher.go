@@ -22,11 +22,11 @@ type publishTiming struct {
 
 var (
 	hostTiming = publishTiming{100 * time.Millisecond, 4 * time.Second, 20 * time.Second}
-	// siteTiming is slower than groupTiming, because each site total crosses the links between sites many times.
-	groupTiming = publishTiming{50 * time.Millisecond, time.Second, 10 * time.Second}
-	siteTiming  = publishTiming{150 * time.Millisecond, time.Second, 10 * time.Second}
+	// siteTiming has a longer interval than groupTiming, because each site total crosses the links between sites many times.
+	groupTiming = publishTiming{50 * time.Millisecond, 2 * time.Second, 20 * time.Second}
+	siteTiming  = publishTiming{150 * time.Millisecond, time.Second, 20 * time.Second}
 	// totalsTiming is that of the totals, which go to every host.
-	totalsTiming = publishTiming{200 * time.Millisecond, 2500 * time.Millisecond, 10 * time.Second}
+	totalsTiming = publishTiming{200 * time.Millisecond, 2500 * time.Millisecond, 20 * time.Second}
 )
 
 // publisher sends inventories when they change.
