@@ -23,4 +23,6 @@
 
 Those starts were refused after 0.2 to 0.4 s, beside free addresses. That is [N92](bug-n92-short-pause.md) again.
 
-**What remains.** A request that arrives early in a pause of 1.1 to 1.8 s, and is read after it, is refused after up to 2.7 s. A longer pause does not count toward the deadline at all. The daemon sees exactly the same for one that arrives at the end of the pause, so it must give both the same deadline. To refuse the first within 2 s, it would have to refuse the second after as little as 0.2 s, before its search has asked the fleet. We prefer the late refusal to that needless one. Only a timestamp from the client could separate them. `TestRequestAtTheStartOfAPauseIsRefusedWithinTwoSeconds` is the expected failure.
+**With the client's send time.** Ringlet's own clients now state it. A shorter deadline alone would repeat the failed attempt, so the request keeps its deadline, and gains a second one, 1.9 s after it was sent. That one needs an explicit reason: the host reaches no peer, or a matchmaker that covers every active host has found no address for a last resort. The last resort starts earlier by the same amount. `TestRequestWithItsSendTimeIsRefusedWithinTwoSecondsDespiteAPause` runs both reasons on real daemons, and `TestRequestIsRefusedBeforeItsDeadlineOnlyIfTheWholeFleetIsFull` shows that a slow export is still awaited.
+
+**What remains.** The refusal is still late if an active host is missing, if the request is a claim whose owner is silent, or if the client states no send time. Such a request that arrives early in a pause of 1.1 to 1.8 s, and is read after it, is refused after up to 2.7 s. A longer pause does not count toward the deadline at all. Without a send time, the daemon sees exactly the same for one that arrives at the end of the pause, so it must give both the same deadline. To refuse the first within 2 s, it would have to refuse the second after as little as 0.2 s, before its search has asked the fleet. We prefer the late refusal to that needless one. `TestRequestAtTheStartOfAPauseIsRefusedWithinTwoSeconds` is the expected failure.

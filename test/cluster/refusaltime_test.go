@@ -1,6 +1,9 @@
 package cluster_test
 
 import (
+	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -8,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
+	"ringlet/internal/api/sendtime"
+	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
 
@@ -51,4 +57,48 @@ func TestRefusalAfterAShortPauseOfAnIdleDaemonArrivesWithinTwoSeconds(t *testing
 	}
 	require.Less(t, slices.Min(durations), 2*time.Second)
 	f.startServing(owner)
+}
+
+// allocateDuringPause sends a request with its send time at the start of a pause of host, and returns the reply.
+func allocateDuringPause(t *testing.T, host *cluster.Host, id string) (reply string, latency time.Duration) {
+	require.NoError(t, host.Pause())
+	startTime := time.Now()
+	connection, err := new(net.Dialer).DialContext(t.Context(), "unix", api.GetSocketPath(host.RuntimeDirectory))
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "PUT %s%s HTTP/1.0\r\nContent-Length: 0\r\n%s: %s\r\n\r\n",
+		api.AllocationPrefix, id, sendtime.Header, sendtime.FormatNow())
+	require.NoError(t, err)
+	time.Sleep(1400 * time.Millisecond)
+	require.NoError(t, host.Resume())
+	content, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	return string(content), time.Since(startTime)
+}
+
+// Without the send time, every attempt takes 2.25 s. A busy machine only adds to that.
+func TestRequestWithItsSendTimeIsRefusedWithinTwoSecondsDespiteAPause(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 3)
+	host := f.FindHost("a1")
+	f.requireWholeBlockUsable(host)
+	requireTimelyRefusal := func() {
+		var latencies []time.Duration
+		for len(latencies) == 0 || (len(latencies) < 10 && slices.Min(latencies) >= 2*time.Second) {
+			reply, latency := allocateDuringPause(t, host, "late")
+			require.Contains(t, reply, "no_space")
+			latencies = append(latencies, latency)
+		}
+		require.Less(t, slices.Min(latencies), 2*time.Second)
+	}
+	requireTimelyRefusal()
+	peers := []*cluster.Host{f.FindHost("a2"), f.FindHost("a3")}
+	for _, peer := range peers {
+		require.NoError(t, peer.Kill())
+	}
+	requireTimelyRefusal()
+	for _, peer := range peers {
+		require.NoError(t, peer.Start(f.newContext()))
+	}
+	require.NoError(t, f.WaitUntilServing(f.newContext()))
 }

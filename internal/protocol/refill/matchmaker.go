@@ -84,6 +84,7 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 func (m *matchmaker) matchAndAnswer(received order, reply func(result)) order {
 	rest, answer := m.matchOrder(received, reply)
 	answer.SettledCount, answer.IsExhausted = rest.Count, rest.Count == received.Count
+	answer.IsComplete = answer.IsExhausted && received.IsLastResort && m.search.countMissingHosts() <= 0
 	reply(answer)
 	if rest.Count < received.Count {
 		// The recipient orders again as soon as the other parts are settled.
@@ -120,6 +121,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 				ReopenedCount: answer.ReopenedCount, IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,
 				// One outdated total does not show that there is no source. Only a parent knows that.
 				IsExhausted: answer.IsExhausted && sent.Scope == scopeFleet,
+				IsComplete:  answer.IsComplete && sent.Scope == scopeFleet,
 			})
 		}
 		if selected.orderedAt = env.DistantFuture; sent.Scope != scopeFleet {

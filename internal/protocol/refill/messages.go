@@ -93,6 +93,8 @@ type result struct {
 	Fallback fallbackCounts  `cbor:"11,keyasint,omitzero"`
 	// ReopenedCount is the part of an exhausted order that has found a source, and needs further results.
 	ReopenedCount int `cbor:"12,keyasint,omitempty"`
+	// IsComplete adds to IsExhausted that the order was a last resort, and that every active host reports.
+	IsComplete bool `cbor:"13,keyasint,omitempty"`
 	// isFinal marks a spaceReply, which settles all of its order.
 	isFinal bool
 }

@@ -345,6 +345,9 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, answer.IsExport)
 		}
 	}
+	if answer.IsComplete && len(r.spans) == 0 {
+		r.waiters.recordExhaustion(pending.sentAt)
+	}
 	if answer.IsSuspended {
 		// A further order inside the site would be no faster.
 		r.localRetryAt = r.host.Now() + RequestTimeout

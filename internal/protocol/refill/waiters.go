@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,9 @@ type Request struct {
 	MayReplace bool
 	// Deadline is the loop time at which the caller stops waiting for Done.
 	Deadline time.Duration
+	// RefusalDueAt, if not 0, precedes Deadline, because the request has waited unread during a pause.
+	// It ends only a request for which no address is known to exist.
+	RefusalDueAt time.Duration
 	// Guard, if not nil, runs each attempt to assign an address, or returns why the request needs none any more.
 	Guard func(assign Assignment) (allocator.Allocation, error)
 	// Done is called exactly once, on the loop. The error wraps one of package
@@ -78,12 +82,23 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 // So does a host with a link, for a claim, whose first answer is the grant itself, and in a large fleet,
 // where it probes few peers. So does a delayed host that has a peer or a scan to wait for.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
+	if queued.RefusalDueAt > 0 && t.isIsolated() {
+		return t.computeEarlyTimeout(queued)
+	}
 	isDelayed := t.delayedAt > queued.EnqueuedAt && (t.host.CountMembers() != 1 || t.host.Allocator.Quarantine.CountUnconfigured() > 0)
 	mayBeUnanswered := queued.IsClaim || t.host.CountMembers() > maxSmallHostCount
 	if t.contactAt > queued.EnqueuedAt || isDelayed || (mayBeUnanswered && len(t.host.Network.Neighbors()) > 0) {
 		return queued.Deadline - DeadlineMargin
 	}
 	return min(queued.Deadline-DeadlineMargin, queued.EnqueuedAt+isolatedTimeout)
+}
+
+// computeEarlyTimeout is the timeout of a request with a RefusalDueAt that no peer can serve. A scan still may.
+func (t *Timeouts) computeEarlyTimeout(queued Waiter) time.Duration {
+	if t.host.Allocator.Quarantine.CountUnconfigured() > 0 {
+		return queued.Deadline - DeadlineMargin
+	}
+	return queued.RefusalDueAt - DeadlineMargin
 }
 
 // isIsolated reports whether the host already knows that it reaches no peer.
@@ -133,6 +148,8 @@ type waiterQueue struct {
 	waiters []Waiter
 	// nextTimeoutAt is no later than any timeout in waiters.
 	nextTimeoutAt time.Duration
+	// exhaustedAt is when the newest order was sent for which the whole fleet had no address.
+	exhaustedAt time.Duration
 }
 
 func newWaiterQueue(host *transfer.Host, timeouts *Timeouts, allowed *block.Set) *waiterQueue {
@@ -169,12 +186,18 @@ func (q *waiterQueue) serveOldest() {
 	q.waiters, q.nextTimeoutAt = nil, env.DistantFuture
 }
 
-// measureLongestWait returns the age of the oldest waiter, or 0.
+// recordExhaustion follows the answer that the whole fleet had no address for an order of loop time sentAt.
+func (q *waiterQueue) recordExhaustion(sentAt time.Duration) {
+	q.exhaustedAt, q.nextTimeoutAt = sentAt, min(q.nextTimeoutAt, q.host.Now())
+}
+
+// measureLongestWait returns the age of the oldest waiter, or 0. That includes the time that its RefusalDueAt takes away.
 func (q *waiterQueue) measureLongestWait() time.Duration {
 	if len(q.waiters) == 0 {
 		return 0
 	}
-	return q.host.Now() - q.waiters[0].EnqueuedAt
+	oldest := q.waiters[0]
+	return q.host.Now() - oldest.EnqueuedAt + oldest.Deadline - cmp.Or(oldest.RefusalDueAt, oldest.Deadline)
 }
 
 // refuseOverdue refuses the waiters whose time is up, unless a pinned address is left for
@@ -188,6 +211,9 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 	q.nextTimeoutAt = env.DistantFuture
 	q.waiters = slices.DeleteFunc(q.waiters, func(queued Waiter) bool {
 		timeoutAt := q.timeouts.ComputeTimeout(queued)
+		if queued.RefusalDueAt > 0 && q.exhaustedAt >= queued.EnqueuedAt {
+			timeoutAt = min(timeoutAt, q.timeouts.computeEarlyTimeout(queued))
+		}
 		if timeoutAt <= now {
 			overdue = append(overdue, queued)
 			return true

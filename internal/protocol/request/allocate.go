@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
@@ -54,6 +55,7 @@ type allocationCall struct {
 	number uint64
 	callDeadlines
 	callDelays
+	refusalDueAt                            time.Duration
 	hasWaited, hasScanned, hasAwaitedFormer bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
 	isReattaching bool
@@ -63,6 +65,7 @@ type allocationCall struct {
 // Allocate durably assigns an address. With free space it never waits for the event loop.
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 	call := &allocationCall{Allocation: request, path: p, callDeadlines: p.computeDeadlines(request.Caller), hasWaited: p.node.IsVerifying(), done: done}
+	call.refusalDueAt = p.computeRefusalDueAt(request.Caller)
 	call.number = p.rollback.beginRequest(request.ID)
 	if call.hasWaited {
 		call.beginWait(&call.delays.Peers)
@@ -114,6 +117,9 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	c.beginWait(&c.delays.Peers)
 	c.hasWaited = true
 	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
+	if p.driver.Now() < c.refusalDueAt && c.refusalDueAt < queued.Deadline {
+		queued.RefusalDueAt = c.refusalDueAt
+	}
 	var allocation allocator.Allocation
 	var refusal error
 	var predictedRefusal atomic.Pointer[error]

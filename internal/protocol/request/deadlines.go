@@ -9,6 +9,9 @@ import (
 // minSyncTimeout keeps a request that has queued for long from failing although it has an address.
 const minSyncTimeout = Timeout / 2
 
+// maxRefusalLatency is the promised 2 s, less the time for the reply.
+const maxRefusalLatency = 1950 * time.Millisecond
+
 // TimedCaller is a Caller whose request may have waited before it reached the Path.
 type TimedCaller interface {
 	Caller
@@ -37,6 +40,15 @@ func (p *Path) computeDeadlines(caller Caller) callDeadlines {
 	now := p.driver.Now()
 	arrival := now - latency
 	return callDeadlines{arrival: arrival, syncDeadline: max(arrival+Timeout, now+minSyncTimeout), totalPausedTime: totalPausedTime}
+}
+
+// computeRefusalDueAt returns the loop time at which caller's request will have lasted maxRefusalLatency,
+// or 0 if the caller has not stated its send time.
+func (p *Path) computeRefusalDueAt(caller Caller) time.Duration {
+	if queued, isQueued := caller.(QueuedCaller); isQueued && queued.GetQueueTime() > 0 {
+		return p.driver.Now() - queued.GetQueueTime() + maxRefusalLatency
+	}
+	return 0
 }
 
 // retryAfterPause reports whether the host was paused during an attempt that has failed, and if
