@@ -38,19 +38,23 @@ A larger fleet exports more often, so its relays keep more links open. Where a r
 
 ## Sums and totals
 
-Under a steady load, 79% of the reports were sums between matchmakers. Small changes of sums and totals now wait up to 20 s instead of 10, and a group's sum must be constant for 2 s instead of 1.
+Under a steady load, 79% of the reports were sums between matchmakers. Their small changes now wait up to 20 s instead of 10, and a group's sum must be constant for 2 s instead of 1. The second column also had 20 s for the totals.
 
-| Reports and totals per host and second | Before | Now | Also slower large changes (not kept) |
+| Reports; totals, per host and second | Before | Slower sums and totals | Also slower large changes |
 |---|---|---|---|
-| `fleet`, 300 hosts | 0.80 | 0.56 | 0.54 |
-| `zones`, 250 hosts in two sites | 1.03 | 0.84 | 0.84 |
-| `mass-failure`, 225 hosts | 2.57 | 2.16 | 2.06 |
+| `fleet`, 300 hosts | 0.63; 0.17 | 0.47; 0.09 | 0.45; 0.09 |
+| `zones`, 250 hosts in two sites | 0.77; 0.26 | 0.65; 0.19 | 0.64; 0.20 |
+| `mass-failure`, 225 hosts | 1.84; 0.73 | 1.60; 0.56 | 1.59; 0.47 |
+
+Only the slower sums were kept. With slower totals, returns between sites went on for longer, and `TestHostsAgreeBetweenRewrites` failed on 4 of 8 seeds instead of none.
 
 Before that change, `zones` with 2,800 hosts in two sites, both with leaves, had 0.68. It starved none of 92,752 ordinary starts, wrote 0.11 records per start, and reused under 0.1% of the addresses within 10 s. That run took 13 minutes of a core, and the cost is quadratic, so 16,000 hosts were not simulated.
 
 ## `waves-75` with 1,800 real daemons
 
 A burst has 33,000 starts a second. A profile of 150 daemons across one burst had 94 ms each, so the fleet needs about 170 s of processor time within a few seconds. It is flat: waves 17%, the API 14%, writing frames 10%, log commits 10%, the scheduler 8%.
+
+The refusals follow the processor time that the daemons get. The same trace had 53,641 failed starts while other programs had priority on most cores, and 301 on a later commit once the daemons had it.
 
 Five changes of the policy were simulated on 113 hosts with 0.5% and 0.8% of a core: larger matches, orders that grow with the latency, both, and two ways to spread an order less. None was better at both shares, so none was kept. Counting an existing route as 8 times its size instead of 32 saved 6% of the records, for 1.4% more CIDRs.
 

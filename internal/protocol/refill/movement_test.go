@@ -62,6 +62,8 @@ func TestRestartedHostIsCountedAgain(t *testing.T) {
 func shrinkFragmentedRing(t *testing.T, seed uint64) (rangeCount, cidrCount int) {
 	t.Logf("seed %d", seed)
 	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/20"}, 4, 3, 1)
+	// The round of returns that follows the founding must not fall among the claims.
+	cluster.RunFor(refilltest.SettleTime)
 	for offset := block.Offset(5); offset < 4090; offset += 10 {
 		cluster.Hosts[cluster.Random.IntN(8)].Import(offset)
 	}
@@ -88,15 +90,23 @@ func TestIdleRingShrinksAndComesToRest(t *testing.T) {
 		require.LessOrEqual(t, rangeCount, maxRangeCount)
 		require.LessOrEqual(t, cidrCount, maxCIDRCount)
 	}
-	// Few seeds exceed a limit, so later ones run until one has.
-	var violation error
-	for seed := uint64(seedCount + 1); violation == nil && seed <= 20*seedCount; seed++ {
-		if rangeCount, cidrCount := shrinkFragmentedRing(t, seed); rangeCount > maxRangeCount || cidrCount > maxCIDRCount {
-			violation = fmt.Errorf("seed %d: 8 hosts have %d ranges and %d CIDRs, expected at most %d and %d",
-				seed, rangeCount, cidrCount, maxRangeCount, maxCIDRCount)
-		}
+}
+
+// Two sites swap every other /26. Each of those exceeds what a site may return to another.
+func TestIdleRingShrinksAfterSitesHaveSwappedLargeRanges(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/22", 1, 1)
+	for offset := block.Offset(64); offset < 960; offset++ {
+		require.NoError(t, cluster.Hosts[offset/64%2].Import(offset).Wait().Err)
 	}
-	knownbug.ExpectFailure(t, "K29", violation, "expected at most 24 and 40")
+	for _, host := range cluster.Hosts {
+		host.ReleaseAll()
+	}
+	refilltest.RequireQuiescence(t, cluster)
+	var violation error
+	if count := cluster.Hosts[0].Node.Replica.Ring().CountRanges(); count > 3*len(cluster.Hosts) {
+		violation = fmt.Errorf("2 hosts have %d ranges, expected at most 6", count)
+	}
+	knownbug.ExpectFailure(t, "K29", violation, "expected at most 6")
 }
 
 func computeMeanFree(hosts []*simulator.Host) (mean float64) {

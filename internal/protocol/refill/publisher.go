@@ -26,7 +26,7 @@ var (
 	groupTiming = publishTiming{50 * time.Millisecond, 2 * time.Second, 20 * time.Second}
 	siteTiming  = publishTiming{150 * time.Millisecond, time.Second, 20 * time.Second}
 	// totalsTiming is that of the totals, which go to every host.
-	totalsTiming = publishTiming{200 * time.Millisecond, 2500 * time.Millisecond, 20 * time.Second}
+	totalsTiming = publishTiming{200 * time.Millisecond, 2500 * time.Millisecond, 10 * time.Second}
 )
 
 // publisher sends inventories when they change.
