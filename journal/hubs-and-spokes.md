@@ -13,6 +13,8 @@ On 4c224661, each site dialed two links to each of eight others, and matchmakers
 | Over 16 hosts | Fails for a data centre of 3 hosts with depots of 1, and makes a depot of 17 a hub among data centres of 5,000. |
 | **The 8 largest sites, unless the largest has 3 times their members (32 times, above 16)** | Chosen. It costs one pass over the domains. |
 
+A third ratio, 8 for up to 32 members, came later. In `depots` with 280 real daemons, joins took a depot to 17 members, which made it a hub: its hosts had up to 35 links, and 58 in a simulation of 700. With the ratio that simulation had 22. Of those, up to 6 were standing links beside a later gossip link to the same peer, which now close.
+
 A depot that the rule takes for a hub still gets gossip, because uplinks try the next hub. But unicasts between it and other depots fail, and it causes rounds for good. The manual states the size limit, and the campaign connects its depots once one of them is a hub.
 
 ## One uplink or two

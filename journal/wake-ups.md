@@ -50,16 +50,7 @@ The last run missed the limit of 2 s. No row meets the targets of 15 frames and 
 
 ## A replica of 16,000 members
 
-One daemon with 8 member tables, the largest of 5,000 rows, and a /12 of over 300,000 ranges with random owners. It had no peer.
-
-| | |
-|---|---|
-| Live heap: member tables; with 268,000 ranges | 3.6 MB; 20 MB |
-| Start from a snapshot of 7.7 MB; peak resident memory in the next 3 s | 0.5 s; 52 MB |
-| A new epoch with all observers; merging 500 records | 2 to 3 ms; 2 ms |
-| A snapshot holds the event loop, before and after | 152 ms; 5 ms |
-
-A snapshot now copies the ring's buckets by reference on the event loop, and is encoded outside. Its buffer is reserved once, and written to the log and the mirror without a copy. The resident peak during a snapshot was not measured.
+A snapshot of over 300,000 ranges held the event loop for 152 ms. It now copies the ring's buckets by reference, in 5 ms, and is encoded outside. [One daemon in a fleet of 16,000](large-fleet-daemon.md) has the other costs.
 
 ## Not built
 
@@ -70,7 +61,19 @@ A snapshot now copies the ring's buckets by reference on the event loop, and is 
 
 So each direction of a link costs half a frame a second, and the target of 6 needs fewer links than the present 11.6.
 
-**Fewer change counts.** They are 3.3 of those 11 frames: three for each change. Every batching widens the 250 ms in which an image can lack an allocation unnoticed, and one keeper instead of three fails with its host. An image that lacks only releases causes no duplicate, so their counts could wait. That would save about one frame a second, and needs the rule in the model first. A count already replaces its link's next heartbeat.
+**Fewer change counts.** They are 3.3 of those 11 frames: three for each change. Every batching widens the 250 ms in which an image can lack an allocation unnoticed, and one keeper instead of three fails with its host. An image that lacks only releases causes no duplicate, so their counts could wait. But such an image brings released allocations back, and the manual promises to detect it after 0.3 s. The last row below is the most that this could gain, so the promise stays. A count already replaces its link's next heartbeat.
+
+**Timers on the common tick.** The sync of other hosts' counts and the gate's batched scan were moved to the tick, and the disk's monitor skipped its timer after a finished write. That gained nothing measurable, and was not kept.
+
+| `fleet`, one core each, at the same time on a saturated machine | CPU, % | Voluntary context switches/s | Frames/s |
+|---|---|---|---|
+| Unchanged: 56 daemons; 40 daemons | 0.44; 0.41 | 51; 97 | 9.4; 10.7 |
+| Timers on the tick | 0.45; 0.40 | 52; 93 | 10.7; 11.6 |
+| Also no count for any release: 56 daemons | 0.40 | 51 | 9.1 |
+
+Each figure is one run, and the frames vary by more than 1 between runs. A kernel profile of 57 steady daemons is flat: context switches 20%, the API 14%, the event loop 14%, `sysmon` 10%, writes to links 10%, and commits 8%.
+
+**The floor of the frames.** Both ends of a link must write every 2 s to keep the detection times. Six gossip links and two matchmakers make 10 link ends per host, and so 5 frames a second before any work. Change counts and waves come in bursts, and add about 3. So the target of 6 needs slower detection, or one matchmaker.
 
 **TLS resumption.** Handshakes were 3% of the CPU time of a mass failure.
 

@@ -19,9 +19,10 @@ func IsKnownInactive(epochs []*Epoch, id hostid.ID) bool {
 
 // CollectActiveVoters returns the recent voters of e that epochs do not show as inactive.
 func (e *Epoch) CollectActiveVoters(epochs []*Epoch) paxos.NodeSet {
-	active := paxos.NodeSet{}
+	active, isNewest := paxos.NodeSet{}, slices.Contains(epochs, e)
 	for _, voter := range slices.Concat(e.Voters, e.PreviousVoters) {
-		if !IsKnownInactive(epochs, voter) {
+		// The first test spares most voters a search of all domains.
+		if (isNewest && e.HasState(voter, Active)) || !IsKnownInactive(epochs, voter) {
 			active[voter.Node] = true
 		}
 	}

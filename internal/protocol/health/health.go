@@ -67,7 +67,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 
 // IsSuspected reports whether this host has failed to dial the member node, although its own storage works.
 func (m *Monitor) IsSuspected(node hostid.Node) bool {
-	return !m.storage.hasFailed && m.environment.Now() >= m.ignoreFailuresUntil && m.network.IsUnreachable(node)
+	return !m.storage.hasFailed && m.network.IsUnreachable(node) && m.environment.Now() >= m.ignoreFailuresUntil
 }
 
 // ListSuspects returns the suspected hosts that are active in newest, sorted.

@@ -42,7 +42,8 @@ type storageFailure struct {
 
 // HasFailedStorage reports whether node has announced a failed disk within StorageFailureRetention, and so was alive.
 func (m *Monitor) HasFailedStorage(node hostid.Node) bool {
-	return m.environment.Now() < m.storage.expiries[node]
+	expiry, found := m.storage.expiries[node]
+	return found && m.environment.Now() < expiry
 }
 
 // IsOwnStorageFailed reports whether this host's log cannot be synced, so that its peers only seem silent.
