@@ -50,7 +50,7 @@ const (
 	FeatureUnicastRounds = Feature(Version5)
 	// FeatureMatchmakerHierarchy gives large sites and spokes a second level of matchmakers, and lets an order have a filter.
 	FeatureMatchmakerHierarchy = Feature(Version5)
-	// FeatureWaves spreads the ring in waves over one tree for the fleet, and replaces version vectors with checkpoints.
+	// FeatureWaves logs waves and their checkpoints, and ends version vectors. Daemons that support it exchange waves at any cluster version.
 	FeatureWaves = Feature(Version5)
 )
 

@@ -54,7 +54,7 @@ func (r *Replica) MergeWave(wave Wave, source env.LinkID) error {
 	result := r.ring.Merge(wave.Records...)
 	r.history.addRecords(result.Changed, source, checkpoint.chain, r.ring.Digest())
 	// A replay of the log has only the newest member tables.
-	if len(result.Changed) < len(wave.Records)/2 || !wave.Encoded.IsDecodable(r.findNewestEpoch) {
+	if !r.Supports(FeatureWaves) || len(result.Changed) < len(wave.Records)/2 || !wave.Encoded.IsDecodable(r.findNewestEpoch) {
 		r.appendRecords(result.Changed, r.log.Append)
 		wave.Encoded = compact.Update{}
 	}
@@ -93,7 +93,9 @@ func (r *Replica) RecordIncludedWave(id WaveID) {
 
 func (r *Replica) storeCheckpoint(checkpoint Checkpoint, encoded compact.Update) {
 	checkpoint = r.history.addCheckpoint(checkpoint, r.ring.Digest())
-	r.log.Append(entryWave, r.encodeCheckpoint(checkpoint, encoded, maxLoggedSpanCount))
+	if r.Supports(FeatureWaves) {
+		r.log.Append(entryWave, r.encodeCheckpoint(checkpoint, encoded, maxLoggedSpanCount))
+	}
 }
 
 func (r *Replica) encodeCheckpoint(checkpoint Checkpoint, encoded compact.Update, maxSpanCount int) []byte {
@@ -131,6 +133,9 @@ func (r *Replica) restoreWave(payload []byte) error {
 
 // emitCheckpoints emits a sample of the checkpoints, and the uncovered spans of the newest bounded one.
 func (r *Replica) emitCheckpoints(emit env.Emit) {
+	if !r.Supports(FeatureWaves) {
+		return
+	}
 	sample := r.history.SampleCheckpoints()
 	boundedIndex := slices.IndexFunc(sample, r.history.IsBounded)
 	for index, checkpoint := range slices.Backward(sample) {

@@ -36,7 +36,7 @@ func (o *Overlay) gossipChange(change replica.Change) {
 		o.fetcher.scheduleFetch()
 		o.pulls.schedulePulls()
 	}
-	if change.Flags != 0 || change.Epoch != nil {
+	if change.Genesis != nil || change.Epoch != nil {
 		o.tree.scheduleUpdate()
 	}
 }

@@ -279,7 +279,7 @@ func (p *puller) advancePull(l *link) error {
 	if !p.needsQuery(active) {
 		return p.completePull(l)
 	}
-	if active.catchUp == nil && active.session == nil && !active.needsHashes && p.state.Supports(replica.FeatureWaves) {
+	if active.catchUp == nil && active.session == nil && !active.needsHashes && p.supportsWaves(l) {
 		p.countEvent("overlay.catch_ups")
 		active.catchUp = newCatchUp(p.state.History(), active.head)
 	}

@@ -16,7 +16,7 @@ const (
 	parentPushInterval = 25 * time.Millisecond
 	// childPushInterval applies to the deltas for a child. Under load it exceeds the time to the next wave, which takes them along.
 	childPushInterval = 2 * minWaveInterval
-	// otherPushInterval applies to the links between two trees, and to all below replica.FeatureWaves.
+	// otherPushInterval applies to the links between two trees, and to those without supportsWaves.
 	otherPushInterval   = minWaveInterval
 	lazySummaryInterval = 400 * time.Millisecond
 )

@@ -82,7 +82,7 @@ type treeState struct {
 	attachAt, graftAt time.Duration
 }
 
-// pushTree selects the host's parent, and the links that are lazy. Below replica.FeatureWaves it is idle, and every link pushes.
+// pushTree selects the host's parent, and the links that are lazy. A link without supportsWaves is in no tree, and pushes.
 type pushTree struct {
 	*localHost
 	links *linkTable
@@ -102,9 +102,16 @@ type pushTree struct {
 	stretchEnd time.Duration
 }
 
+// supportsWaves reports whether both daemons of l have waves, whatever the cluster version.
+func (h *localHost) supportsWaves(l *link) bool {
+	return min(h.self.MaxVersion, l.peer.MaxVersion).Supports(replica.FeatureWaves)
+}
+
 func (t *pushTree) handleNotice(l *link, notice *treeNotice) error {
-	l.peerNotice = *notice
-	t.scheduleUpdate()
+	if t.supportsWaves(l) {
+		l.peerNotice = *notice
+		t.scheduleUpdate()
+	}
 	return nil
 }
 
@@ -113,7 +120,7 @@ func (t *pushTree) scheduleUpdate() {
 }
 
 func (t *pushTree) updateTree() {
-	if !t.state.Supports(replica.FeatureWaves) {
+	if t.state.Genesis() == nil {
 		return
 	}
 	t.updatedAt = t.environment.Now()
@@ -124,6 +131,10 @@ func (t *pushTree) updateTree() {
 		notice.Depth = maxTreeDepth
 	}
 	for _, l := range t.links.gossip {
+		if !t.supportsWaves(l) {
+			l.isClassified = true
+			continue
+		}
 		if notice.IsChild = l == t.parent; notice != l.sentNotice {
 			l.sentNotice = notice
 			t.links.sendFrame(l, encodeFrame(frameTreeNotice, notice))

@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
-	"ringlet/internal/core/replica"
 )
 
 // A witness counts only once it has answered a request. The answer is
@@ -74,7 +73,7 @@ func (v *Verifier) requestAnswers() {
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		Incarnation: request.Incarnation, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
-		IsRingBusy: v.state.Supports(replica.FeatureWaves) && v.activity.isBusy(v.environment),
+		IsRingBusy: v.activity.isBusy(v.environment),
 	})
 	return nil
 }
