@@ -45,7 +45,7 @@ byte written;
 /* What a replay of the saved prefix of host 1 yields. */
 byte saved_ring, saved_wave, saved_covered;
 /* The one pull in progress. */
-bool is_pulling, is_in_head;
+bool is_pulling, is_in_head, is_head_known;
 byte requester, responder, next_page, described, head, base, base_covered, pulled;
 hidden byte host, acknowledged, wave_base;
 
@@ -72,21 +72,21 @@ inline merge_wave(id) {
 }
 
 inline start_pull(target) {
-  is_pulling = true; is_in_head = true;
+  is_pulling = true; is_in_head = true; is_head_known = true;
   requester = self; responder = target;
   described = hosts[target].ring; head = hosts[target].wave;
-  base = SELF.wave; base_covered = SELF.covered
+  base = SELF.wave; base_covered = SELF.covered | SELF.chain
 }
 
 inline end_pull() {
-  is_pulling = false; is_in_head = false;
+  is_pulling = false; is_in_head = false; is_head_known = false;
   requester = 0; responder = 0; next_page = 0; described = 0; head = 0; base = 0; base_covered = 0; pulled = 0
 }
 
 inline store_pulled_wave() {
   REQUESTER.wave = head;
   REQUESTER.covered = (is_in_head -> base_covered : 0);
-  REQUESTER.chain = (is_in_head -> pulled : 0)
+  REQUESTER.chain = (is_head_known -> pulled : 0)
 }
 
 proctype replicate(byte self) {
@@ -116,6 +116,7 @@ init {
   atomic { run replicate(0); run replicate(1); run replicate(2) }
   do
   :: d_step { is_pulling -> /* One page. The responder omits what its checkpoint covers, if the requester has offered that wave. */
+       is_head_known = is_head_known && RESPONDER.wave == head;
        is_in_head = is_in_head && RESPONDER.wave == head && (IS_SUBSET(base, head) || !IS_ENFORCED(require_base_in_head));
        WHEN(CONTAINS(RESPONDER.ring, next_page))
          if

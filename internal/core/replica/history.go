@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"ringlet/internal/core/block"
@@ -31,26 +32,22 @@ type WaveID = uint64
 type HistoryEntry struct {
 	Spans  []block.Span
 	Source env.LinkID
-	// chain, unless 0, marks a change that the later checkpoints of that chain include.
-	chain uint32
+	// earlierSpanCount is History.spanCount before the change.
+	earlierSpanCount uint64
+}
+
+// WaveLink states that the ring of the wave ID includes that of the wave Base.
+type WaveLink struct {
+	_        struct{} `cbor:",toarray"`
+	Base, ID WaveID
 }
 
 // Checkpoint relates the local ring to that of one wave, which it includes. The wave's ring in turn
-// includes the changes before coveredEnd, and those of chain before chainEnd. All others are uncovered.
+// includes the changes of the Coverage.
 type Checkpoint struct {
-	ID WaveID
-	// base is an earlier wave that this one includes.
-	base WaveID
-	// coveredEnd is an index of the History, or 0 if nothing is known to be covered.
-	coveredEnd, chainEnd uint64
-	chain                uint32
+	WaveLink
+	Coverage
 }
-
-// Base returns an earlier wave that the wave includes.
-func (c Checkpoint) Base() WaveID { return c.base }
-
-// CoveredEnd returns an index of the History at which the wave's ring included the whole local ring, or 0.
-func (c Checkpoint) CoveredEnd() uint64 { return c.coveredEnd }
 
 // History holds the spans of the ring's recent changes, and the checkpoints of the waves that the ring
 // includes. A peer that includes one of those waves lacks at most the records in its uncovered spans.
@@ -59,9 +56,10 @@ type History struct {
 	entries    []HistoryEntry
 	firstIndex uint64
 	cost       int
+	// spanCount counts the spans of all entries, including the discarded ones.
+	spanCount uint64
 	// checkpoints holds the oldest first.
 	checkpoints []Checkpoint
-	lastChain   uint32
 
 	// digests is a circular buffer. The ring only grows, so it includes every ring with one of these digests.
 	digests     [recentDigestCount]uint64
@@ -69,7 +67,7 @@ type History struct {
 }
 
 func newHistory() *History {
-	return &History{firstIndex: 1, checkpoints: []Checkpoint{{coveredEnd: 1}}}
+	return &History{firstIndex: 1, checkpoints: []Checkpoint{{Coverage: CoverBefore(1)}}}
 }
 
 // End returns the index of the next change.
@@ -82,7 +80,7 @@ func (h *History) FindCheckpoint(id WaveID) (checkpoint Checkpoint, found bool) 
 			return candidate, true
 		}
 	}
-	return Checkpoint{ID: id}, id == 0 || slices.Contains(h.digests[:], id)
+	return Checkpoint{WaveLink: WaveLink{ID: id}}, id == 0 || slices.Contains(h.digests[:], id)
 }
 
 // GetNewestCheckpoint returns the checkpoint that was stored last, or that of the empty ring.
@@ -96,14 +94,50 @@ func (h *History) GetNewestCheckpoint() Checkpoint {
 // ListCheckpoints returns all checkpoints, oldest first. The caller must not modify them.
 func (h *History) ListCheckpoints() []Checkpoint { return h.checkpoints }
 
-// IsAncestor reports whether the wave later is known to include the wave earlier.
-func (h *History) IsAncestor(earlier, later WaveID) bool {
-	for index := len(h.checkpoints) - 1; index >= 0 && later != earlier; index-- {
-		if candidate := h.checkpoints[index]; candidate.ID == later && candidate.base != 0 {
-			later = candidate.base
+// ListLineage returns links from the waves known, or from earlier ones, to the wave head, oldest first.
+// Of the links between other waves it returns the newest maxCount.
+func (h *History) ListLineage(head WaveID, known []WaveID, maxCount int) (links []WaveLink) {
+	var shortcuts []WaveLink
+	isAncestor := map[WaveID]bool{head: true}
+	for _, candidate := range slices.Backward(h.checkpoints) {
+		switch {
+		case !isAncestor[candidate.ID] || isAncestor[candidate.Base] || slices.Contains(known, candidate.ID):
+		case len(links) < maxCount:
+			isAncestor[candidate.Base], links = candidate.Base != 0, append(links, candidate.WaveLink)
+		default:
+			isAncestor[candidate.Base] = candidate.Base != 0
+			if slices.Contains(known, candidate.Base) {
+				shortcuts = append(shortcuts, WaveLink{Base: candidate.Base, ID: head})
+			}
 		}
 	}
-	return earlier == 0 || earlier == later
+	slices.Reverse(links)
+	return append(links, shortcuts...)
+}
+
+// FindClosestCheckpoint returns the recent checkpoint with the fewest uncovered spans, or the zero value.
+func (h *History) FindClosestCheckpoint() (closest Checkpoint) {
+	leastCount := uint64(math.MaxUint64)
+	for _, candidate := range h.SampleCheckpoints() {
+		if !h.IsBounded(candidate.Coverage) {
+			continue
+		}
+		var count uint64
+		for _, gap := range candidate.gaps {
+			count += h.countSpansBefore(gap.end) - h.countSpansBefore(gap.first)
+		}
+		if count < leastCount {
+			closest, leastCount = candidate, count
+		}
+	}
+	return closest
+}
+
+func (h *History) countSpansBefore(index uint64) uint64 {
+	if index >= h.End() {
+		return h.spanCount
+	}
+	return h.entries[index-h.firstIndex].earlierSpanCount
 }
 
 // Includes reports whether the ring is known to include the ring with a digest or WaveID.
@@ -120,28 +154,28 @@ func (h *History) SampleCheckpoints() (sample []Checkpoint) {
 	return sample
 }
 
-// IsBounded reports whether the History can list the uncovered changes of checkpoint.
-func (h *History) IsBounded(checkpoint Checkpoint) bool {
-	return checkpoint.coveredEnd >= h.firstIndex
-}
+// IsBounded reports whether the History can list the changes that coverage leaves uncovered.
+func (h *History) IsBounded(coverage Coverage) bool { return coverage.CoveredEnd() >= h.firstIndex }
 
-// IterateUncovered yields the index and the entry of each uncovered change. IsBounded(checkpoint) must hold.
-func (h *History) IterateUncovered(checkpoint Checkpoint) iter.Seq2[uint64, HistoryEntry] {
+// IterateUncovered yields the index and the entry of each uncovered change. IsBounded(coverage) must hold.
+func (h *History) IterateUncovered(coverage Coverage) iter.Seq2[uint64, HistoryEntry] {
 	return func(yield func(uint64, HistoryEntry) bool) {
-		for index := checkpoint.coveredEnd; index < h.End(); index++ {
-			if !h.isInChain(index, checkpoint) && !yield(index, h.entries[index-h.firstIndex]) {
-				return
+		for _, gap := range coverage.gaps {
+			for index := gap.first; index < min(gap.end, h.End()); index++ {
+				if !yield(index, h.entries[index-h.firstIndex]) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// ListUncovered returns the uncovered spans of checkpoint, unless they are unknown or over maxCount.
-func (h *History) ListUncovered(checkpoint Checkpoint, maxCount int) (spans []block.Span, isComplete bool) {
-	if !h.IsBounded(checkpoint) {
+// ListUncovered returns the uncovered spans of coverage, unless they are unknown or over maxCount.
+func (h *History) ListUncovered(coverage Coverage, maxCount int) (spans []block.Span, isComplete bool) {
+	if !h.IsBounded(coverage) {
 		return nil, false
 	}
-	for _, entry := range h.IterateUncovered(checkpoint) {
+	for _, entry := range h.IterateUncovered(coverage) {
 		if len(spans)+len(entry.Spans) > maxCount {
 			return nil, false
 		}
@@ -150,13 +184,13 @@ func (h *History) ListUncovered(checkpoint Checkpoint, maxCount int) (spans []bl
 	return spans, true
 }
 
-// ListMissing returns the spans in which a peer may lack records. That peer includes the wave of checkpoint,
-// the local ring at the index includedEnd, and the changes from source. isComplete is false if the spans are unknown.
-func (h *History) ListMissing(checkpoint Checkpoint, includedEnd uint64, source env.LinkID) (spans []block.Span, isComplete bool) {
-	if checkpoint.coveredEnd = max(checkpoint.coveredEnd, includedEnd); !h.IsBounded(checkpoint) {
+// ListMissing returns the spans in which a peer may lack records. That peer includes the changes of
+// coverage, and those from source. isComplete is false if the spans are unknown.
+func (h *History) ListMissing(coverage Coverage, source env.LinkID) (spans []block.Span, isComplete bool) {
+	if !h.IsBounded(coverage) {
 		return nil, false
 	}
-	for _, entry := range h.IterateUncovered(checkpoint) {
+	for _, entry := range h.IterateUncovered(coverage) {
 		if entry.Source != source {
 			spans = append(spans, entry.Spans...)
 		}
@@ -164,46 +198,26 @@ func (h *History) ListMissing(checkpoint Checkpoint, includedEnd uint64, source 
 	return spans, true
 }
 
-// StartChain returns a chain that no change belongs to yet.
-func (h *History) StartChain() uint32 {
-	h.lastChain++
-	return h.lastChain
-}
-
-func (h *History) isInChain(index uint64, checkpoint Checkpoint) bool {
-	return checkpoint.chain != 0 && index < checkpoint.chainEnd && h.entries[index-h.firstIndex].chain == checkpoint.chain
-}
-
-// selectChain returns the chain of the wave that follows base. A chain has no branches, so that each of
-// its checkpoints includes the earlier ones.
-func (h *History) selectChain(base Checkpoint) uint32 {
-	for _, candidate := range slices.Backward(h.checkpoints) {
-		if candidate.chain == base.chain {
-			if base.chain != 0 && candidate == base {
-				return base.chain
-			}
-			break
-		}
-	}
-	return h.StartChain()
-}
-
-func (h *History) addRecords(records ring.Records, source env.LinkID, chain uint32, digest uint64) {
+// addRecords returns the Coverage of the new entries.
+func (h *History) addRecords(records ring.Records, source env.LinkID, digest uint64) Coverage {
 	if len(records) == 0 {
-		return
+		return Coverage{}
 	}
+	firstIndex := h.End()
 	spans := make([]block.Span, len(records))
 	for index := range records {
 		spans[index] = records[index].Span
 	}
-	h.addSpans(spans, source, chain)
+	h.addSpans(spans, source)
 	h.digestIndex = (h.digestIndex + 1) % recentDigestCount
 	h.digests[h.digestIndex] = digest
+	return coverRange(firstIndex, h.End())
 }
 
-func (h *History) addSpans(spans []block.Span, source env.LinkID, chain uint32) {
+func (h *History) addSpans(spans []block.Span, source env.LinkID) {
 	for chunk := range slices.Chunk(spans, MaxEntrySpanCount) {
-		h.entries = append(h.entries, HistoryEntry{chunk, source, chain})
+		h.entries = append(h.entries, HistoryEntry{chunk, source, h.spanCount})
+		h.spanCount += uint64(len(chunk))
 		h.cost += entryCost + len(chunk)
 	}
 	for h.cost > maxHistoryCost {
@@ -214,14 +228,14 @@ func (h *History) addSpans(spans []block.Span, source env.LinkID, chain uint32) 
 	}
 }
 
-// addCheckpoint completes and stores the checkpoint of a wave that the ring, which has digest, includes.
-func (h *History) addCheckpoint(checkpoint Checkpoint, digest uint64) Checkpoint {
-	checkpoint.chainEnd = h.End()
-	if checkpoint.ID == digest {
-		checkpoint.coveredEnd = h.End()
-	}
-	for h.IsBounded(checkpoint) && checkpoint.coveredEnd < h.End() && h.isInChain(checkpoint.coveredEnd, checkpoint) {
-		checkpoint.coveredEnd++
+// addCheckpoint stores the checkpoint of a wave that the ring, which has digest, includes.
+// The wave covers coverage, and whatever its base and its earlier checkpoint do.
+func (h *History) addCheckpoint(link WaveLink, coverage Coverage, digest uint64) Checkpoint {
+	base, _ := h.FindCheckpoint(link.Base)
+	known, _ := h.FindCheckpoint(link.ID)
+	checkpoint := Checkpoint{link, coverage.Unite(base.Coverage).Unite(known.Coverage)}
+	if link.ID == digest {
+		checkpoint.Coverage = CoverBefore(h.End())
 	}
 	if len(h.checkpoints) == maxCheckpointCount {
 		h.checkpoints = h.checkpoints[1:]

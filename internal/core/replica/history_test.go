@@ -33,7 +33,7 @@ func mergeWave(t *testing.T, state *replica.Replica, base replica.WaveID, offset
 func listUncovered(t *testing.T, state *replica.Replica, id replica.WaveID) (offsets []block.Offset) {
 	checkpoint, found := state.History().FindCheckpoint(id)
 	require.True(t, found)
-	spans, isBounded := state.History().ListUncovered(checkpoint, math.MaxInt)
+	spans, isBounded := state.History().ListUncovered(checkpoint.Coverage, math.MaxInt)
 	require.True(t, isBounded)
 	for _, span := range spans {
 		offsets = append(offsets, span.First)
@@ -44,6 +44,7 @@ func listUncovered(t *testing.T, state *replica.Replica, id replica.WaveID) (off
 func TestWaveCoversAnOwnWriteOnlyOnceItNamesItsIndex(t *testing.T) {
 	var log memoryLog
 	state := createReplica(t, env.NewLog(&log))
+	require.NoError(t, state.RaiseVersion(replica.Version5))
 	mergeWave(t, state, 0, 10, state.History().End())
 	require.NoError(t, state.WriteRecords(createGrantAt(50)))
 	pushedEnd := state.History().End()
@@ -73,17 +74,23 @@ func TestWaveOfAnotherRootDoesNotCoverTheWavesAfterItsBase(t *testing.T) {
 func TestPulledWaveDoesNotCoverThePeersUncoveredSpans(t *testing.T) {
 	state := createReplica(t, env.NewLog(new(memoryLog)))
 	mergeWave(t, state, 0, 10, state.History().End())
-	base, chain := state.History().GetNewestCheckpoint(), state.History().StartChain()
 	pulled := slices.Concat(createGrantAt(20), createGrantAt(50))
-	require.NoError(t, state.MergePulledRecords(pulled, []block.Span{pulled[1].Span}, 1, chain))
-	state.RecordPulledWave(20, base, chain)
+	merged, err := state.MergePulledRecords(pulled, []block.Span{pulled[1].Span}, 1)
+	require.NoError(t, err)
+	state.RecordPulledWave(20, []replica.WaveLink{{Base: 10, ID: 20}}, merged)
 	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 20))
-	require.Equal(t, base.CoveredEnd(), state.History().GetNewestCheckpoint().CoveredEnd())
+
+	// A span in which the pull changes nothing stays covered.
+	merged, err = state.MergePulledRecords(pulled[:1], []block.Span{pulled[0].Span}, 1)
+	require.NoError(t, err)
+	state.RecordPulledWave(30, []replica.WaveLink{{Base: 20, ID: 30}}, merged)
+	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 30))
 }
 
 func TestWaveWithAReplacedMemberTableSurvivesARestart(t *testing.T) {
 	var log memoryLog
 	state := createReplica(t, env.NewLog(&log))
+	require.NoError(t, state.RaiseVersion(replica.Version5))
 	wave := replica.Wave{ID: 10, Records: createGrantAt(10)}
 	wave.Encoded = compact.Encode(wave.Records, state.Epoch)
 	require.NoError(t, state.StoreEpoch(computeNext(state, state.Epoch(1)), 1))
@@ -91,16 +98,59 @@ func TestWaveWithAReplacedMemberTableSurvivesARestart(t *testing.T) {
 	require.Equal(t, state.Ring().Digest(), restoreCopies(t, state, log)[0].Ring().Digest())
 }
 
+// Commit 4c224661 refuses a log with the entry of a wave.
+func TestWavesLeaveNoEntryBelowClusterVersion5(t *testing.T) {
+	var log memoryLog
+	state := createReplica(t, env.NewLog(&log))
+	mergeWave(t, state, 0, 10, state.History().End())
+	for _, restored := range restoreCopies(t, state, log) {
+		require.Equal(t, state.Ring().Digest(), restored.Ring().Digest())
+		require.False(t, restored.History().Includes(10))
+	}
+}
+
+func TestPullsAndWavesKeepTheCoverageOfTheirBases(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	mergeWave(t, state, 0, 10, state.History().End())
+	require.NoError(t, state.WriteRecords(createGrantAt(50)))
+	for _, id := range []replica.WaveID{20, 30} {
+		merged, err := state.MergePulledRecords(createGrantAt(block.Offset(id)), nil, 1)
+		require.NoError(t, err)
+		state.RecordPulledWave(id, []replica.WaveLink{{Base: id - 10, ID: id - 5}, {Base: id - 5, ID: id}}, merged)
+	}
+	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 30))
+	require.Equal(t, []block.Offset{50, 30}, listUncovered(t, state, 25))
+	// A wave that the pull has overtaken changes nothing.
+	mergeWave(t, state, 25, 30, 0)
+	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 30))
+}
+
+func TestCoverageWithTooManyGapsErrsTowardUncovered(t *testing.T) {
+	state := createReplica(t, env.NewLog(new(memoryLog)))
+	mergeWave(t, state, 0, 200, state.History().End())
+	for index := range block.Offset(150) {
+		own, merged := createGrantAt(index+10), createGrantAt(200)
+		merged[0].Version.Counter += index + 1
+		require.NoError(t, state.WriteRecords(own))
+		require.NoError(t, state.MergeWave(replica.Wave{Base: uint64(index) + 200, ID: uint64(index) + 201, Records: merged}, 1))
+	}
+	uncovered := listUncovered(t, state, 350)
+	for index := range block.Offset(150) {
+		require.Contains(t, uncovered, index+10)
+	}
+	require.Less(t, len(uncovered), 200)
+}
+
 func TestCheckpointIsUnboundedOnceItsChangesAreDiscarded(t *testing.T) {
 	state := createReplica(t, env.NewLog(new(memoryLog)))
 	mergeWave(t, state, 0, 10, state.History().End())
 	checkpoint, records := state.History().GetNewestCheckpoint(), createGrantAt(50)
-	for state.History().IsBounded(checkpoint) {
+	for state.History().IsBounded(checkpoint.Coverage) {
 		records[0].Version.Counter++
 		require.NoError(t, state.MergeRecords(records, 1))
 		require.Less(t, state.History().End(), uint64(50_000))
 	}
-	_, isComplete := state.History().ListMissing(checkpoint, 0, 2)
+	_, isComplete := state.History().ListMissing(checkpoint.Coverage, 2)
 	require.False(t, isComplete)
 	require.True(t, state.History().Includes(10))
 }
@@ -108,6 +158,7 @@ func TestCheckpointIsUnboundedOnceItsChangesAreDiscarded(t *testing.T) {
 func TestDroppedRecordsResetTheCheckpoints(t *testing.T) {
 	var log memoryLog
 	state := createReplica(t, env.NewLog(&log))
+	require.NoError(t, state.RaiseVersion(replica.Version5))
 	original, extended := *state.Plan(), *state.Plan()
 	extended.Revision, extended.Domain = 1, 1
 	extended.Entries = append(slices.Clone(original.Entries), block.Entry{Base: original.Size(), Block: createBlock(t, "10.99.0.0/24")})

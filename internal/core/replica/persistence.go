@@ -121,7 +121,7 @@ func (r *Replica) loadRecords(records ring.Records) error {
 		return err
 	}
 	r.ring.Load(records)
-	r.history.addRecords(records, Local, 0, r.ring.Digest())
+	r.history.addRecords(records, Local, r.ring.Digest())
 	return nil
 }
 

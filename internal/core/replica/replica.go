@@ -149,21 +149,21 @@ func (r *Replica) findDomain(domain hostid.Domain) (int, bool) {
 
 // MergeRecords validates records and joins them into the ring.
 func (r *Replica) MergeRecords(records ring.Records, source env.LinkID) error {
-	return r.mergeRecords(records, 0, source, r.log.Append)
+	return r.mergeRecords(records, source, r.log.Append)
 }
 
 // WriteRecords is MergeRecords for records that this host authors. It raises the
 // barrier before any observer runs, so no frame reveals them before their fsync.
 func (r *Replica) WriteRecords(records ring.Records) error {
-	return r.mergeRecords(records, 0, Local, r.log.AppendDurable)
+	return r.mergeRecords(records, Local, r.log.AppendDurable)
 }
 
-func (r *Replica) mergeRecords(records ring.Records, chain uint32, source env.LinkID, appendEntry env.Emit) error {
+func (r *Replica) mergeRecords(records ring.Records, source env.LinkID, appendEntry env.Emit) error {
 	if err := r.checkRecords(records); err != nil {
 		return err
 	}
 	result := r.ring.Merge(records...)
-	r.history.addRecords(result.Changed, source, chain, r.ring.Digest())
+	r.history.addRecords(result.Changed, source, r.ring.Digest())
 	r.appendRecords(result.Changed, appendEntry)
 	r.reportMerge(result, source)
 	return nil
@@ -270,7 +270,7 @@ func (r *Replica) applyEpoch(next *epoch.Epoch, source env.LinkID) ring.MergeRes
 		return ring.MergeResult{}
 	}
 	result := r.ring.Merge(next.Records...)
-	r.history.addRecords(result.Changed, source, 0, r.ring.Digest())
+	r.history.addRecords(result.Changed, source, r.ring.Digest())
 	return result
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
@@ -30,6 +31,7 @@ type loggedWave struct {
 	IsBounded bool           `cbor:"2,keyasint,omitempty"`
 	Uncovered []block.Span   `cbor:"5,keyasint,omitempty"`
 	Encoded   compact.Update `cbor:"6,keyasint,omitzero"`
+	Base      WaveID         `cbor:"7,keyasint,omitempty"`
 }
 
 // History returns the ring's recent changes and checkpoints.
@@ -49,58 +51,81 @@ func (r *Replica) MergeWave(wave Wave, source env.LinkID) error {
 	if err := r.checkRecords(wave.Records); err != nil {
 		return err
 	}
-	base, _ := r.history.FindCheckpoint(wave.Base)
-	checkpoint := Checkpoint{ID: wave.ID, base: wave.Base, coveredEnd: max(base.coveredEnd, wave.CoveredEnd), chain: r.history.selectChain(base)}
 	result := r.ring.Merge(wave.Records...)
-	r.history.addRecords(result.Changed, source, checkpoint.chain, r.ring.Digest())
+	merged := r.history.addRecords(result.Changed, source, r.ring.Digest())
 	// A replay of the log has only the newest member tables.
 	if !r.Supports(FeatureWaves) || len(result.Changed) < len(wave.Records)/2 || !wave.Encoded.IsDecodable(r.findNewestEpoch) {
 		r.appendRecords(result.Changed, r.log.Append)
 		wave.Encoded = compact.Update{}
 	}
-	r.storeCheckpoint(checkpoint, wave.Encoded)
+	r.storeCheckpoint(WaveLink{Base: wave.Base, ID: wave.ID}, merged.Unite(CoverBefore(wave.CoveredEnd)), wave.Encoded)
 	r.reportMerge(result, source)
 	return nil
 }
 
 // RecordOwnWave stores the checkpoint of a wave whose records the ring has already.
 func (r *Replica) RecordOwnWave(wave Wave) {
-	base, _ := r.history.FindCheckpoint(wave.Base)
-	r.storeCheckpoint(Checkpoint{ID: wave.ID, base: wave.Base, coveredEnd: wave.CoveredEnd, chain: r.history.selectChain(base)}, compact.Update{})
+	r.storeCheckpoint(WaveLink{Base: wave.Base, ID: wave.ID}, CoverBefore(wave.CoveredEnd), compact.Update{})
 }
 
-// MergePulledRecords is MergeRecords for records that, outside the spans uncovered, are in the wave
-// of a later RecordPulledWave with chain. Those spans precede the records in the History, so that no
-// checkpoint covers the records before it covers the spans.
-func (r *Replica) MergePulledRecords(records ring.Records, uncovered []block.Span, source env.LinkID, chain uint32) error {
-	r.history.addSpans(uncovered, source, 0)
-	return r.mergeRecords(records, chain, source, r.log.Append)
+// MergePulledRecords is MergeRecords for records that, outside the spans uncovered, are in some wave.
+// It returns what that wave covers. It modifies uncovered.
+func (r *Replica) MergePulledRecords(records ring.Records, uncovered []block.Span, source env.LinkID) (Coverage, error) {
+	if err := r.checkRecords(records); err != nil {
+		return Coverage{}, err
+	}
+	result := r.ring.Merge(records...)
+	uncovered = JoinSpans(uncovered)
+	var inWave, beyondWave ring.Records
+	for _, changed := range result.Changed {
+		index := sort.Search(len(uncovered), func(index int) bool { return uncovered[index].End > changed.First })
+		if index < len(uncovered) && uncovered[index].First < changed.End {
+			beyondWave = append(beyondWave, changed)
+		} else {
+			inWave = append(inWave, changed)
+		}
+	}
+	covered := r.history.addRecords(inWave, source, r.ring.Digest())
+	r.history.addRecords(beyondWave, source, r.ring.Digest())
+	r.appendRecords(result.Changed, r.log.Append)
+	r.reportMerge(result, source)
+	return covered, nil
 }
 
-// RecordPulledWave stores the checkpoint of the wave id, which the ring includes, and which includes base.
-func (r *Replica) RecordPulledWave(id WaveID, base Checkpoint, chain uint32) {
-	r.storeCheckpoint(Checkpoint{ID: id, base: base.ID, coveredEnd: base.coveredEnd, chain: chain}, compact.Update{})
+// RecordPulledWave stores the checkpoints of the wave head, which the ring includes and which covers pulled,
+// and of the earlier waves of lineage.
+func (r *Replica) RecordPulledWave(head WaveID, lineage []WaveLink, pulled Coverage) {
+	newest := WaveLink{ID: head}
+	for _, link := range lineage {
+		if link.ID == head {
+			base, _ := r.history.FindCheckpoint(link.Base)
+			newest, pulled = link, pulled.Unite(base.Coverage)
+		} else {
+			r.storeCheckpoint(link, Coverage{}, compact.Update{})
+		}
+	}
+	r.storeCheckpoint(newest, pulled, compact.Update{})
 }
 
 // RecordIncludedWave stores that the ring includes the wave id.
 func (r *Replica) RecordIncludedWave(id WaveID) {
 	known, _ := r.history.FindCheckpoint(id)
-	isStored, isNewlyExact := known.chainEnd != 0, id == r.ring.Digest() && known.coveredEnd != r.history.End()
-	if id != 0 && (!isStored || isNewlyExact) {
-		r.storeCheckpoint(Checkpoint{ID: id}, compact.Update{})
+	isStored := slices.ContainsFunc(r.history.checkpoints, func(stored Checkpoint) bool { return stored.ID == id })
+	if id != 0 && (!isStored || (id == r.ring.Digest() && known.CoveredEnd() != r.history.End())) {
+		r.storeCheckpoint(WaveLink{ID: id}, Coverage{}, compact.Update{})
 	}
 }
 
-func (r *Replica) storeCheckpoint(checkpoint Checkpoint, encoded compact.Update) {
-	checkpoint = r.history.addCheckpoint(checkpoint, r.ring.Digest())
+func (r *Replica) storeCheckpoint(link WaveLink, coverage Coverage, encoded compact.Update) {
+	checkpoint := r.history.addCheckpoint(link, coverage, r.ring.Digest())
 	if r.Supports(FeatureWaves) {
 		r.log.Append(entryWave, r.encodeCheckpoint(checkpoint, encoded, maxLoggedSpanCount))
 	}
 }
 
 func (r *Replica) encodeCheckpoint(checkpoint Checkpoint, encoded compact.Update, maxSpanCount int) []byte {
-	uncovered, isBounded := r.history.ListUncovered(checkpoint, maxSpanCount)
-	return codec.Encode(loggedWave{checkpoint.ID, isBounded, uncovered, encoded})
+	uncovered, isBounded := r.history.ListUncovered(checkpoint.Coverage, maxSpanCount)
+	return codec.Encode(loggedWave{checkpoint.ID, isBounded, uncovered, encoded, checkpoint.Base})
 }
 
 func (r *Replica) findNewestEpoch(name compact.Table) *epoch.Epoch {
@@ -119,15 +144,16 @@ func (r *Replica) restoreWave(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	firstIndex := r.history.End()
 	if err := r.loadRecords(records); err != nil {
 		return err
 	}
-	checkpoint := Checkpoint{ID: wave.ID}
+	coverage := coverRange(firstIndex, r.history.End())
 	if wave.IsBounded {
-		checkpoint.coveredEnd = r.history.End()
-		r.history.addSpans(wave.Uncovered, Local, 0)
+		coverage = CoverBefore(r.history.End())
+		r.history.addSpans(wave.Uncovered, Local)
 	}
-	r.history.addCheckpoint(checkpoint, r.ring.Digest())
+	r.history.addCheckpoint(WaveLink{Base: wave.Base, ID: wave.ID}, coverage, r.ring.Digest())
 	return nil
 }
 
@@ -137,7 +163,7 @@ func (r *Replica) emitCheckpoints(emit env.Emit) {
 		return
 	}
 	sample := r.history.SampleCheckpoints()
-	boundedIndex := slices.IndexFunc(sample, r.history.IsBounded)
+	boundedIndex := slices.IndexFunc(sample, func(sampled Checkpoint) bool { return r.history.IsBounded(sampled.Coverage) })
 	for index, checkpoint := range slices.Backward(sample) {
 		switch {
 		case checkpoint.ID == 0:

@@ -24,18 +24,19 @@ const (
 	minCompactPageMemberCount = 1024
 	// maxQueryWaveCount exceeds the length of History.SampleCheckpoints.
 	maxQueryWaveCount = 64
+	// maxLineageLength limits the missed waves of which an answer lets the host store checkpoints.
+	maxLineageLength = 64
 )
 
 // catchUp fetches, page by page, the records by which a peer's ring exceeds a wave that both
 // hosts include. Its cost follows the number of those records. The peer keeps no state.
 type catchUp struct {
-	// bases holds the checkpoints of the waves that the queries offer.
-	bases []replica.Checkpoint
-	// head is the peer's newest wave at the start of the pull.
-	head replica.WaveID
-	// chain marks the fetched records in the History. It is 0 once head may lack any of them.
-	chain uint32
-	next  block.Offset
+	// bases holds the waves that the queries offer.
+	bases []replica.WaveID
+	// head is the wave that the first page has named, or 0. It covers the changes pulled.
+	head   replica.WaveID
+	pulled replica.Coverage
+	next   block.Offset
 	// tables holds the epochs that the last query has named. hasOtherTables means that the peer's differ under the same numbers.
 	tables         []*epoch.Epoch
 	hasOtherTables bool
@@ -43,43 +44,44 @@ type catchUp struct {
 	isComplete, lacksBase bool
 }
 
-func newCatchUp(history *replica.History, head replica.WaveID) *catchUp {
-	c := &catchUp{head: head, chain: history.StartChain(), bases: history.SampleCheckpoints()}
-	c.bases = slices.DeleteFunc(c.bases, func(base replica.Checkpoint) bool { return base.ID == 0 })
-	if known, found := history.FindCheckpoint(head); found && head != 0 {
-		c.bases = slices.Insert(c.bases, 0, known)
+// newCatchUp also offers peerHead, if the ring includes it.
+func newCatchUp(history *replica.History, peerHead replica.WaveID) *catchUp {
+	c := &catchUp{}
+	if peerHead != 0 && history.Includes(peerHead) {
+		c.bases = append(c.bases, peerHead)
+	}
+	for _, sampled := range history.SampleCheckpoints() {
+		if sampled.ID != 0 && !slices.Contains(c.bases, sampled.ID) {
+			c.bases = append(c.bases, sampled.ID)
+		}
 	}
 	empty, _ := history.FindCheckpoint(0)
-	if _, isNearlyEmpty := history.ListUncovered(empty, maxEmptyRingSpanCount); isNearlyEmpty {
-		c.bases = append(c.bases, empty)
+	if _, isNearlyEmpty := history.ListUncovered(empty.Coverage, maxEmptyRingSpanCount); isNearlyEmpty {
+		c.bases = append(c.bases, 0)
 	}
 	return c
 }
 
 // buildQuery names large member tables if the answer is probably a full page.
 func (c *catchUp) buildQuery(host *localHost, l *link) query {
-	body := query{IsCatchUp: true, Head: c.head, IncludedEnd: l.getIncludedEnd(), First: c.next}
+	body := query{IsCatchUp: true, Bases: c.bases, Head: c.head, IncludedEnd: l.getIncludedEnd(), First: c.next}
 	expectsFullPage := c.next != 0 || host.state.History().GetNewestCheckpoint().ID == 0
 	c.tables = nil
 	if expectsFullPage && !c.hasOtherTables && host.state.CountMembers() >= minCompactPageMemberCount {
 		c.tables, body.Epochs = host.state.AllEpochs(), host.listEpochNumbers()
 	}
-	for _, base := range c.bases {
-		body.Bases = append(body.Bases, base.ID)
-	}
 	return body
 }
 
-// mergeAnswer merges one page. If the peer's head includes all pages, it then stores the checkpoint
-// of that wave, so that the host's own answers omit what it has just fetched.
+// mergeAnswer merges one page. After the last it stores the checkpoint of head, so that the
+// host's own answers omit what it has just fetched.
 func (c *catchUp) mergeAnswer(state *replica.Replica, l *link, body *answer) error {
-	index := slices.IndexFunc(c.bases, func(base replica.Checkpoint) bool { return base.ID == body.Base })
 	switch {
 	case body.LacksBase:
 		c.lacksBase = true
 		return nil
-	case body.IsInHead && index < 0:
-		return fmt.Errorf("the answer has base %016x, which the query did not offer", body.Base)
+	case len(body.Lineage) > maxLineageLength+maxQueryWaveCount:
+		return fmt.Errorf("the answer has %d links of waves, which exceeds the limit of %d", len(body.Lineage), maxLineageLength+maxQueryWaveCount)
 	case body.Next != 0 && body.Next <= c.next:
 		return fmt.Errorf("the answer to a query from offset %d makes no progress", c.next)
 	}
@@ -95,29 +97,21 @@ func (c *catchUp) mergeAnswer(state *replica.Replica, l *link, body *answer) err
 		}
 		*buffer, body.Ring.Records = records, records
 	}
-	if !body.IsInHead || state.History().Includes(c.head) {
-		c.chain, body.Uncovered = 0, nil
+	if c.next == 0 {
+		c.head = body.Head
 	}
-	if err := state.MergePulledRecords(body.Ring.Records, body.Uncovered, l.id, c.chain); err != nil {
+	merged, err := state.MergePulledRecords(body.Ring.Records, body.Uncovered, l.id)
+	if err != nil {
 		return err
 	}
+	if body.Head == c.head {
+		c.pulled = c.pulled.Unite(merged)
+	}
 	c.next, c.isComplete = body.Next, body.Next == 0
-	if c.isComplete && c.chain != 0 && !l.isClosed {
-		state.RecordPulledWave(c.head, c.bases[index], c.chain)
+	if c.isComplete && c.head != 0 && !l.isClosed {
+		state.RecordPulledWave(c.head, body.Lineage, c.pulled)
 	}
 	return nil
-}
-
-// selectBase returns the offered wave that leaves the fewest changes uncovered.
-func selectBase(history *replica.History, offered []replica.WaveID) (best replica.Checkpoint, found bool) {
-	for _, id := range offered {
-		candidate, _ := history.FindCheckpoint(id)
-		// The offers are the newest first, so a tie keeps the newer wave.
-		if (!found || candidate.CoveredEnd() > best.CoveredEnd()) && (id == 0 || history.IsBounded(candidate)) {
-			best, found = candidate, true
-		}
-	}
-	return best, found
 }
 
 func answerCatchUp(epochs *epochExchange, l *link, body *query, pageSize int) (reply answer, err error) {
@@ -125,12 +119,15 @@ func answerCatchUp(epochs *epochExchange, l *link, body *query, pageSize int) (r
 		return reply, fmt.Errorf("the query offers %d waves, which exceeds the limit of %d", len(body.Bases), maxQueryWaveCount)
 	}
 	state, history := epochs.state, epochs.state.History()
-	base, found := selectBase(history, body.Bases)
-	spans, isComplete := history.ListMissing(base, body.IncludedEnd, l.id)
-	if !isComplete && !found {
+	included := replica.CoverBefore(body.IncludedEnd)
+	for _, id := range body.Bases {
+		base, _ := history.FindCheckpoint(id)
+		included = included.Unite(base.Coverage)
+	}
+	spans, isComplete := history.ListMissing(included, l.id)
+	if !isComplete && !slices.Contains(body.Bases, 0) {
 		return answer{LacksBase: true}, nil
 	} else if !isComplete {
-		// Only the empty ring is a base without a bounded checkpoint.
 		spans = []block.Span{state.Ring().Span()}
 	}
 	reply.Ring.Records, reply.Next = listPage(state.Ring(), replica.JoinSpans(spans), body.First, pageSize)
@@ -139,14 +136,29 @@ func answerCatchUp(epochs *epochExchange, l *link, body *query, pageSize int) (r
 			return epochs.findRecentEpoch(compact.Table{Domain: domain, Number: body.Epochs[domain]})
 		}), nil
 	}
-	if head, _ := history.FindCheckpoint(body.Head); found && head.ID != base.ID && history.IsAncestor(base.ID, head.ID) {
-		reply.Base = base.ID
-		reply.Uncovered, reply.IsInHead = history.ListUncovered(head, remotePageSize)
-		reply.Uncovered = slices.DeleteFunc(reply.Uncovered, func(span block.Span) bool {
+	describeHead(history, l, body, included, &reply)
+	return reply, nil
+}
+
+// describeHead names a wave that the peer will include after the last page, and the spans of the page that this wave
+// may lack. The first page selects it, because the later pages do not repeat what changes before their offsets.
+func describeHead(history *replica.History, l *link, body *query, included replica.Coverage, reply *answer) {
+	head, _ := history.FindCheckpoint(body.Head)
+	if body.First == 0 {
+		head = history.FindClosestCheckpoint()
+	}
+	if head.ID == 0 || slices.Contains(body.Bases, head.ID) {
+		return
+	}
+	if reply.Next == 0 {
+		reply.Lineage = history.ListLineage(head.ID, body.Bases, maxLineageLength)
+	}
+	if uncovered, isComplete := history.ListMissing(included.Unite(head.Coverage), l.id); isComplete {
+		reply.Head = head.ID
+		reply.Uncovered = slices.DeleteFunc(replica.JoinSpans(uncovered), func(span block.Span) bool {
 			return span.End <= body.First || (reply.Next != 0 && span.First >= reply.Next)
 		})
 	}
-	return reply, nil
 }
 
 // listPage returns up to pageSize records of the sorted spans from first on. next is where the following one starts, or 0.

@@ -58,7 +58,7 @@ type query struct {
 	Epochs      epochNumbers           `cbor:"2,keyasint,omitempty"`
 	Ring        []ringdiff.Fingerprint `cbor:"3,keyasint,omitempty"`
 	// IsCatchUp replaces Ring. The sender includes the waves Bases, and the receiver's ring at the index IncludedEnd. It asks
-	// for the records from offset First on that it may lack. Head is that of the receiver's summary.
+	// for the records from offset First on that it may lack. Head is that of the first page's answer.
 	IsCatchUp   bool             `cbor:"10,keyasint,omitempty"`
 	Bases       []replica.WaveID `cbor:"8,keyasint,omitempty"`
 	IncludedEnd uint64           `cbor:"11,keyasint,omitempty"`
@@ -80,10 +80,10 @@ type answer struct {
 	Next block.Offset `cbor:"5,keyasint,omitempty"`
 	// LacksBase means that the peer can use neither Bases nor IncludedEnd.
 	LacksBase bool `cbor:"9,keyasint,omitempty"`
-	// IsInHead means that the query's Head includes Base, which is one of its Bases, and the records outside Uncovered.
-	Base      replica.WaveID `cbor:"8,keyasint,omitempty"`
-	IsInHead  bool           `cbor:"10,keyasint,omitempty"`
-	Uncovered []block.Span   `cbor:"11,keyasint,omitempty"`
+	// Head, unless 0, is a wave that includes the page's records outside Uncovered. The last page has its Lineage.
+	Head      replica.WaveID     `cbor:"8,keyasint,omitempty"`
+	Uncovered []block.Span       `cbor:"11,keyasint,omitempty"`
+	Lineage   []replica.WaveLink `cbor:"13,keyasint,omitempty"`
 	// LacksTable means that the peer cannot decode the query's Vector. IsAudit is that of the query.
 	LacksTable bool `cbor:"6,keyasint,omitempty"`
 	IsAudit    bool `cbor:"7,keyasint,omitempty"`

@@ -72,8 +72,9 @@ type pull struct {
 	// isLazy means that only lazy summaries, the last at describedAt, have asked for the pull.
 	isLazy      bool
 	describedAt time.Duration
-	// needsHashes means that the waves have not delivered the state, so that the pull trusts no checkpoint.
-	needsHashes bool
+	// timeoutCount is how often lazyPullDelay has passed without the waves delivering the state. The first
+	// time costs a catchUp. The second, if the digest is still unknown, trusts no checkpoint.
+	timeoutCount int
 	// heldAt is when the first of held arrived.
 	heldAt time.Duration
 }
@@ -168,6 +169,7 @@ func (p *puller) handleSummary(l *link, body *summary) error {
 	next := p.requestPull(l)
 	next.isLazy, next.describedAt, next.head, next.peerEnd = isLazy, p.environment.Now(), body.Head, body.End
 	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
+	next.timeoutCount = 0
 	l.peerHead, l.heldWaves = body.Head, nil
 	var delay time.Duration
 	if isLazy && body.IsLazy && l != p.tree.parent {
@@ -205,24 +207,26 @@ func (p *puller) needsQuery(target *pull) bool {
 	}
 }
 
-// postponeFirstPull reports whether the first pull of a gossip link waits for the tree's decision on that link,
-// or has just become lazy. A confirmed host that follows the waves needs no ring from a peer of the same tree.
-func (p *puller) postponeFirstPull(l *link) bool {
+// postponePull reports whether the link's nextPull waits for the tree's decision on that link. It makes the pull lazy
+// if the link is outside the tree: a confirmed host that follows the waves needs no ring from a peer of the same tree.
+func (p *puller) postponePull(l *link) bool {
 	next := l.nextPull
-	if l.hasReportedConnected || !l.purpose.isGossip() || len(next.held) > 0 || next.flags&^p.state.Flags() != 0 ||
-		!p.boot.IsConfirmed() || p.waves.head == 0 {
+	if !l.purpose.isGossip() || len(next.held) > 0 || next.flags&^p.state.Flags() != 0 ||
+		(!l.hasReportedConnected && (!p.boot.IsConfirmed() || p.waves.head == 0)) {
 		return false
 	}
 	if !l.isClassified {
 		return true
 	}
-	if !l.isLazy || l == p.tree.parent || l.peerNotice.IsChild {
-		return false
+	if l.isLazy && l != p.tree.parent && !l.peerNotice.IsChild {
+		next.isLazy = true
+		if !l.hasReportedConnected {
+			p.task.ScheduleWithin(0)
+			p.observers.reportCompletedPull(l, next)
+			return true
+		}
 	}
-	next.isLazy = true
-	p.task.ScheduleWithin(0)
-	p.observers.reportCompletedPull(l, next)
-	return true
+	return false
 }
 
 // startPulls completes the waiting pulls that need no query, and starts the
@@ -240,7 +244,7 @@ func (p *puller) startPulls() {
 		if needsQuery && p.isDeferred && (p.defersHeldMessages || len(l.nextPull.held) == 0) {
 			continue
 		}
-		if needsQuery && p.postponeFirstPull(l) {
+		if needsQuery && p.postponePull(l) {
 			continue
 		}
 		if needsQuery && l.nextPull.isLazy {
@@ -251,8 +255,6 @@ func (p *puller) startPulls() {
 				}
 				continue
 			}
-			p.countEvent("overlay.lazy_pulls")
-			l.nextPull.isLazy, l.nextPull.needsHashes = false, len(l.nextPull.held) == 0
 		}
 		if latest := p.latest; latest != nil && latest.activePull != nil && needsQuery {
 			if len(l.nextPull.held) == 0 {
@@ -265,6 +267,12 @@ func (p *puller) startPulls() {
 			p.countEvent("overlay.pulls_stalled")
 		}
 		l.activePull, l.nextPull = l.nextPull, nil
+		if needsQuery && l.activePull.isLazy {
+			p.countEvent("overlay.lazy_pulls")
+			if len(l.activePull.held) == 0 {
+				l.activePull.timeoutCount++
+			}
+		}
 		l.activePull.isLazy = false
 		if err := p.advancePull(l); err != nil {
 			p.links.refuseLink(l, err)
@@ -279,7 +287,7 @@ func (p *puller) advancePull(l *link) error {
 	if !p.needsQuery(active) {
 		return p.completePull(l)
 	}
-	if active.catchUp == nil && active.session == nil && !active.needsHashes && p.supportsWaves(l) {
+	if active.catchUp == nil && active.session == nil && active.timeoutCount < 2 && p.supportsWaves(l) {
 		p.countEvent("overlay.catch_ups")
 		active.catchUp = newCatchUp(p.state.History(), active.head)
 	}
@@ -311,6 +319,9 @@ func (p *puller) completePull(l *link) error {
 	l.activePull = nil
 	p.state.RecordIncludedWave(completed.head)
 	l.addReceipt(completed.peerEnd, p.state.History().End())
+	if completed.timeoutCount == 1 && l.nextPull == nil && !p.state.History().Includes(completed.digest) {
+		*p.requestPull(l) = pull{digest: completed.digest, isLazy: true, describedAt: p.environment.Now(), timeoutCount: 1}
+	}
 	if err := p.waves.mergeHeldWaves(l); err != nil {
 		return err
 	}

@@ -26,10 +26,10 @@ func TestUnrequestedAnswersAndMalformedQueriesAreErrors(t *testing.T) {
 	require.ErrorContains(t, p.handleAnswer(l, &answer{}), "without a query")
 	require.ErrorContains(t, p.handleQuery(l, &query{Vector: &compact.Update{Batch: &compact.Batch{}, Sequences: []byte{0x80}}}), "malformed")
 
-	l.activePull = &pull{catchUp: &catchUp{bases: []replica.Checkpoint{{}}, next: 10}}
+	l.activePull = &pull{catchUp: &catchUp{next: 10}}
 	require.ErrorContains(t, p.handleAnswer(l, &answer{Genesis: p.state.Genesis()}), "without a query")
 	require.ErrorContains(t, p.handleAnswer(l, &answer{Next: 10}), "makes no progress")
-	require.ErrorContains(t, p.handleAnswer(l, &answer{IsInHead: true, Base: 7}), "did not offer")
+	require.ErrorContains(t, p.handleAnswer(l, &answer{Lineage: make([]replica.WaveLink, 200)}), "exceeds the limit")
 	var invalid answer
 	invalid.Ring.Records = ring.Records{{}}
 	require.Error(t, p.handleAnswer(l, &invalid))
@@ -73,12 +73,27 @@ func TestCheckpointWaitsForTheLastPage(t *testing.T) {
 	t.Parallel()
 	const head = 77
 	_, p, l := startIdleLink(t)
-	session := newCatchUp(p.state.History(), head)
+	session := newCatchUp(p.state.History(), 0)
 	for _, next := range []uint32{10, 0} {
 		require.False(t, p.state.History().Includes(head))
-		require.NoError(t, session.mergeAnswer(p.state, l, &answer{IsInHead: true, Next: next}))
+		require.NoError(t, session.mergeAnswer(p.state, l, &answer{Head: head, Next: next}))
 	}
 	require.True(t, p.state.History().Includes(head))
+}
+
+func TestOnlyTheFirstPageSelectsTheWave(t *testing.T) {
+	t.Parallel()
+	const first, later = 77, 78
+	f, p, l := startIdleLink(t)
+	session, last := newCatchUp(p.state.History(), 0), &answer{Head: later}
+	last.Ring.Records = f.generateRecords(f.hosts[1], 1)
+	require.NoError(t, session.mergeAnswer(p.state, l, &answer{Head: first, Next: 1}))
+	require.NoError(t, session.mergeAnswer(p.state, l, last))
+	require.False(t, p.state.History().Includes(later))
+	checkpoint, found := p.state.History().FindCheckpoint(first)
+	require.True(t, found)
+	uncovered, _ := p.state.History().ListUncovered(checkpoint.Coverage, 10)
+	require.Contains(t, uncovered, last.Ring.Records[0].Span)
 }
 
 func TestAnswerPlacesOnlyEarlierWavesInTheHead(t *testing.T) {
@@ -89,10 +104,14 @@ func TestAnswerPlacesOnlyEarlierWavesInTheHead(t *testing.T) {
 		wave.Records = f.generateRecords(f.hosts[0], 1)
 		require.NoError(t, p.state.MergeWave(wave, replica.Message))
 	}
-	for base, expected := range map[replica.WaveID]bool{first: true, branch: false} {
-		reply, err := answerCatchUp(&epochExchange{localHost: &localHost{state: p.state}}, l, &query{Bases: []replica.WaveID{base}, Head: second}, localPageSize)
+	for _, base := range []replica.WaveID{first, branch} {
+		body := &query{Bases: []replica.WaveID{base}, Head: second, First: 1}
+		reply, err := answerCatchUp(&epochExchange{localHost: &localHost{state: p.state}}, l, body, localPageSize)
 		require.NoError(t, err)
-		require.Equal(t, expected, reply.IsInHead, "base %d", base)
+		require.Contains(t, reply.Lineage, replica.WaveLink{Base: first, ID: second})
+		for _, link := range reply.Lineage {
+			require.NotContains(t, []replica.WaveID{link.Base, link.ID}, replica.WaveID(branch))
+		}
 	}
 }
 

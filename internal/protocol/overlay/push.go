@@ -233,7 +233,7 @@ func (p *pusher) sendPush(l *link, body push) {
 // Those include an epoch's records, because a peer that has skipped to a later epoch ignores the delta.
 func (p *pusher) sendPushes(l *link) (hasSent bool) {
 	history := p.state.History()
-	spans, isComplete := history.ListMissing(replica.Checkpoint{}, l.describedEnd, l.id)
+	spans, isComplete := history.ListMissing(replica.CoverBefore(l.describedEnd), l.id)
 	if !isComplete || (l != p.tree.parent && len(spans) > maxPushRecordCount) {
 		p.countEvent("overlay.changes_summarized")
 		p.sendSummary(l)

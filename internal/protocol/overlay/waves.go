@@ -124,14 +124,14 @@ func (w *waveRelay) startWave() {
 	}
 	now := w.environment.Now()
 	w.pacer.recordFrame(now, minWaveInterval)
-	spans, coveredEnd := selectWaveSpans(history, base)
+	spans, coveredEnd := selectWaveSpans(history, base.Coverage)
 	records := w.state.ListRecords(spans)
 	needsPulls := coveredEnd == 0 || len(records) > maxWaveRecordCount || (!w.isEstablishedRoot && coveredEnd < history.End())
 	w.headAt, w.isEstablishedRoot = now, true
 	if needsPulls {
 		// No wave leads from base to the ring, or base may be far behind the fleet. Each host pulls what it lacks.
 		w.countEvent("overlay.waves_without_base")
-		w.state.RecordIncludedWave(w.state.Ring().Digest())
+		w.state.RecordOwnWave(replica.Wave{Base: base.ID, ID: w.state.Ring().Digest()})
 		w.announceHead(w.state.Ring().Digest())
 		return
 	}
@@ -146,7 +146,7 @@ func (w *waveRelay) startWave() {
 }
 
 // selectWaveSpans returns the uncovered spans of base before the index coveredEnd, which is 0 if they are unknown.
-func selectWaveSpans(history *replica.History, base replica.Checkpoint) (spans []block.Span, coveredEnd uint64) {
+func selectWaveSpans(history *replica.History, base replica.Coverage) (spans []block.Span, coveredEnd uint64) {
 	if !history.IsBounded(base) {
 		return nil, 0
 	}

@@ -4,6 +4,7 @@ package checkpoints
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -40,12 +41,12 @@ func (o *Oracle) RecordRing(state *replica.Replica) {
 	if _, found := o.rings[newest.ID]; found {
 		return
 	}
-	base, _ := history.FindCheckpoint(newest.Base())
-	if !history.IsBounded(base) {
+	base, _ := history.FindCheckpoint(newest.Base)
+	if !history.IsBounded(base.Coverage) {
 		return
 	}
 	var spans []block.Span
-	for index, entry := range history.IterateUncovered(base) {
+	for index, entry := range history.IterateUncovered(base.Coverage) {
 		if index < newest.CoveredEnd() {
 			spans = append(spans, entry.Spans...)
 		}
@@ -75,7 +76,8 @@ func (o *Oracle) CheckReplica(state *replica.Replica) error {
 		progress = &checkProgress{}
 		o.progress[history] = progress
 	}
-	firstIndex := min(slices.Index(all, progress.newest)+1, len(all)-1)
+	isChecked := func(stored replica.Checkpoint) bool { return reflect.DeepEqual(stored, progress.newest) }
+	firstIndex := min(slices.IndexFunc(all, isChecked)+1, len(all)-1)
 	selected := slices.Clone(all[firstIndex:])
 	if firstIndex > 0 {
 		selected = append(selected, all[progress.checkCount%firstIndex])
@@ -103,7 +105,7 @@ func (o *Oracle) checkCheckpoint(state *replica.Replica, checkpoint replica.Chec
 	if missing := local.Clone().Merge(records...).Changed; len(missing) > 0 {
 		return fmt.Errorf("the ring lacks %v of wave %016x", missing[0], checkpoint.ID)
 	}
-	spans, isBounded := state.History().ListUncovered(checkpoint, math.MaxInt)
+	spans, isBounded := state.History().ListUncovered(checkpoint.Coverage, math.MaxInt)
 	if !isBounded {
 		return nil
 	}
