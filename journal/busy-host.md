@@ -23,7 +23,7 @@ Two rows are measured against a80d4a5, on 8 cores of that machine. The target of
 | One allocation at the socket: median; its ratio to the floor | 0.43, 0.44, 0.44; 1.25, 1.28, 1.22 | **0.49, 0.48, 0.48**; 1.22, 1.32, 1.28 |
 | 500 ADDs in 1 s: p99; the floor's p99 | 8.4, 6.4, 8.0; 5.9, 4.6, 6.5 | 7.0, **9.7, 9.0**; 5.8, 6.8, 8.2 |
 
-In both, the floor was usually slower beside the present daemon too. Its background work is one candidate, and was not isolated.
+In both, the floor was usually slower beside the present daemon too. Its background work is one candidate: in a profile, each ADD or DEL cost the route reconciler about 0.2 ms, mostly for the 16 route lookups of `listUplinks`, and the watch of containers' links 0.1 ms. a80d4a5 spent 0.02 ms on both. Their effect on a burst was not isolated.
 
 The first row had worse runs too: 12.0 ms (1.79) against 567 ms during a peak of the machine's load, and 5.9 (1.35) and 8.4 (1.71) with a first version of the scenario. That version began each ADD when its DEL returned, so ours met a kernel that was still deleting the pair, and the floor's did not. Its rounds were also so short that 4c224661 had a median of 6 ms. Each ADD now begins 50 ms after its DEL.
 
