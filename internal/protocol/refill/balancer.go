@@ -132,7 +132,7 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 		}
 		if !answer.Grant.IsEmpty() {
 			selected.emptyOrderCount = 0
-			b.pool.reportGrant()
+			b.recordPoolGrant(answer.Grant.CountAddresses())
 		}
 		return b.sender.AdoptGrant(answer.Grant)
 	})

@@ -93,6 +93,12 @@ func (b *balancer) rebalancePool() {
 	if pool == nil || b.pool.network.isClosed {
 		return
 	}
+	isOverloaded := b.host.Now()-b.pool.refill.Timeouts.delayedAt < 2*overloadDelay
+	if isOverloaded && b.matchmaker.sources.sumSite(0).HeldCount > 0 {
+		// The reports are late, so the site only seems to have lost the addresses that its hosts have ordered.
+		b.scheduleRun()
+		return
+	}
 	hasOrdered := b.collectStock()
 	if hasOrdered || index < 0 {
 		return
@@ -135,5 +141,17 @@ func (b *balancer) rebalancePool() {
 	count, partCount := min(int(target-shares.countFree(own)), surplus), len(b.election.peers)
 	if part := (count + partCount - 1 - index) / partCount; part > 0 {
 		b.sendOrder(selected, part, 0)
+	}
+}
+
+// recordPoolGrant follows each grant of count addresses to the balancer. The donor reports its loss at once, so a late
+// report of the gain would make the site order again. A large grant is usually only a part of the deficit.
+func (b *balancer) recordPoolGrant(count int) {
+	if b.pool == nil {
+		return
+	}
+	b.pool.reporter.scheduleRepeat(0)
+	if count >= minRebalanceCount {
+		b.task.ScheduleWithin(b.host.AddJitter(rebalanceInterval))
 	}
 }

@@ -54,11 +54,3 @@ func (t *sourceTables) findOwnStock() *source {
 	}
 	return t.hosts.findSource(t.hosts.host.Member.Self().Node)
 }
-
-// reportGrant follows each grant to the balancer of a named pool. The donor reports its loss at once, so a late
-// report of the gain would make the site order from others. p is nil for the default pool.
-func (p *poolRole) reportGrant() {
-	if p != nil {
-		p.reporter.scheduleRepeat(0)
-	}
-}
