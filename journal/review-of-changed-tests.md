@@ -80,7 +80,7 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | The mutations of vectors and audits | Five were deleted with their code, and three were ported. Six new ones remove rules of waves. All nine, and two of sequences, name a test instead of the simulation. | Equivalent for the rules. The simulation now detects `simulated-wave-without-its-base` and `restored-checkpoint-covers-everything`. |
 | The tests of audits and of reused sequences | Deleted with the mechanism. No test hides a record behind a wrong checkpoint, and recovery messages no longer force a comparison of hashes. | Equivalent only while checkpoints are right, which makes the first row matter. |
 | The other tests of vectors | A pending export, writes after a restore, dropped records, the last page, an answer without progress and a replaced member table each have a successor. | Equivalent. |
-| The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | New gap. Finish each change after the heal, then require every address. |
+| The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | **Closed.** After the heal the campaign repeats `pool add` or `pool remove` once for each such range, requires its success, and allocates every address. Of 1,500 schedules, 43 finished an addition and 12 a removal, and none of those commands failed. |
 | The campaign with depots † | It lifts the depots' restrictions when the hubs change. | Still weaker. With the restrictions kept, 20 of 463 schedules failed, all in that state. That is now [N451](bug-n451-shrunk-hub.md), with an expected failure. The restrictions hold during all faults and for 30 s afterwards. |
 | K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | Weakened, and restored: retirement is an expected failure again. |
 | `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | Weakened, and restored. With a new machine ID the original order passes. With the same one, 1 of its seeds fails by design: the seed joins before the report, and the hook is not asked about a shared ID. That case asserts the shared ID, and that `reclaim --destroyed` returns the space. |
