@@ -6,7 +6,7 @@
 
 **Cause.** A host in no member table knows no other host of its site, unless a full seed happens to redirect it to one. So each links to three seeds and to a hub, and fetches the same member tables and ring. The transfers share the link, and those that time out start again.
 
-**Fix.** Every seed redirects a new host of a spoke to one host, the hub's end of the spoke's uplink. That host accepts the first, and redirects the others to it; they then dial no hub. A query for epochs between sites times out after 2 minutes instead of 15 s, and a host without a genesis has one query at a time. With 16,000 members and 20,000 ranges, 16 simulated joiners at 512 kbit/s have the state after about 24 s, and the link has carried 1.2 MB.
+**Fix.** Every seed redirects a new host of a spoke to one host, the hub's end of the spoke's uplink. That host accepts the first, and redirects the others to it; they then dial no hub. A query for epochs between sites gets 3 ms per member more, and a host without a genesis waits that long, plus 5 s, before it asks another peer. With 16,000 members and 20,000 ranges, 16 simulated joiners at 512 kbit/s have the state after about 24 s, and the link has carried 1.2 MB.
 
 | Option | Result |
 |---|---|
@@ -15,7 +15,9 @@
 | Redirect in the answer to the query for epochs | Not built. The joiner would keep its links to the hubs, and pull the ring over them. |
 | **Redirect in the hello, to a host with a live link** | Chosen, from 256 members. Below that, the tables are smaller than the extra handshakes. |
 
-**What failed.** The first version sent 2.8 MB. A joiner that had the genesis but no ring was accepted by the seeds again, and a joiner whose second and third paths timed out behind the transfer gave up the redirects although it had a neighbor.
+**What failed.** The first version sent 2.8 MB. A joiner that had the genesis but no ring was accepted by the seeds again, and a joiner whose second and third paths timed out behind the transfer gave up the redirects although it had a neighbor. A fixed timeout of 2 minutes, without a second query, failed the campaign: a joiner of a small fleet waited for a peer that ignored queries.
+
+At a founding, the downlink dials up to three hosts of the depot, and each fetched the state; the hub now answers one and closes the others.
 
 **What remains.** A timeout from the last received byte was not built; it needs progress reports from the transport. If the uplink's host is dead but still active, the joiners wait about 10 s and then fetch the state separately.
 

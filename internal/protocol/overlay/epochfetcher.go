@@ -13,6 +13,10 @@ import (
 // lazyEpochDelay is how long the tree has to deliver an epoch of the host's own site that a lazy summary names.
 const lazyEpochDelay = 100 * time.Millisecond
 
+// firstStallTimeout replaces pullStallTimeout for a host without a genesis. Its answer has all member
+// tables, so a second query adds to the load that delays the first.
+const firstStallTimeout = 5 * time.Second
+
 // epochFetcher fetches the genesis and the epochs that peers have named, from one
 // peer at a time, and holds the messages that need them. It never waits for a ring.
 type epochFetcher struct {
@@ -109,11 +113,7 @@ func (f *epochFetcher) fetchEpochs() {
 	for _, l := range f.waiting {
 		dueAt := l.epochsDueAt
 		if latest := f.latest; latest != nil && latest.hasEpochQuery {
-			if f.state.Genesis() == nil {
-				// The answer has all member tables, so a second query would add to the load that delays the first.
-				return
-			}
-			dueAt = max(dueAt, latest.epochsQueriedAt+pullStallTimeout)
+			dueAt = max(dueAt, latest.epochsQueriedAt+f.selectStallTimeout(latest))
 		}
 		switch {
 		case l.hasEpochQuery || !f.lacksEpochs(l):
@@ -126,6 +126,14 @@ func (f *epochFetcher) fetchEpochs() {
 			f.links.sendFrame(l, encodeFrame(frameQuery, query{NeedsEpochs: true, Epochs: f.listEpochNumbers()}))
 		}
 	}
+}
+
+// selectStallTimeout returns how long the query on l delays those on other links.
+func (f *epochFetcher) selectStallTimeout(l *link) time.Duration {
+	if f.state.Genesis() == nil {
+		return firstStallTimeout + f.links.estimateTableTime(l)
+	}
+	return pullStallTimeout
 }
 
 func (f *epochFetcher) releaseMessages(l *link) {

@@ -255,7 +255,7 @@ func (h *handshaker) selectRedirect(request *hello, accepted []*link) string {
 
 func (h *handshaker) establishLink(l *link, remote *hello) {
 	l.isEstablished, l.establishedAt = true, h.environment.Now()
-	l.peer, l.peerCluster = remote.Peer, remote.Cluster
+	l.peer, l.peerCluster, l.peerMemberCount = remote.Peer, remote.Cluster, int(remote.MemberCount)
 	switch {
 	case l.purpose.isGossip():
 		h.recordPeerBoot(remote)

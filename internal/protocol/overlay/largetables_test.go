@@ -97,3 +97,24 @@ func TestNewHostOnAThinLinkAsksOnePeerForTheMemberTables(t *testing.T) {
 	f.runUntil(time.Minute, "the joiner has the state", f.isConverged)
 	assert.EqualValues(t, 1, f.counters["overlay.epoch_queries"]-previousCount)
 }
+
+// queryFilter stands for an overloaded host, which answers no query.
+type queryFilter struct{ env.DialHandler }
+
+func (f queryFilter) HandleFrame(id env.LinkID, frame []byte) {
+	if frame[0] != frameQuery {
+		f.DialHandler.HandleFrame(id, frame)
+	}
+}
+
+func TestNewHostTurnsToAnotherPeerIfTheFirstIgnoresItsQuery(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(8) {
+		f := startCluster(t, randomSeed, smallCIDR, 4)
+		for _, overloaded := range f.hosts[:2] {
+			overloaded.listener.Handler = queryFilter{overloaded.Overlay}
+		}
+		f.startHosts(f.addHost("b"))
+		f.runUntil(answerTimeout, "the joiner has the state", f.isConverged)
+	}
+}

@@ -20,8 +20,8 @@ const (
 	// but no frames, as when its disk hangs.
 	handshakeTimeout = env.IdleTimeout
 	answerTimeout    = 15 * time.Second
-	// remoteEpochTimeout applies to a query for epochs between sites. It covers maxAnswerEpochBytes at 256 kbit/s.
-	remoteEpochTimeout = 2 * time.Minute
+	// tableTimePerMember is the time of one row of a member table on a link of 256 kbit/s.
+	tableTimePerMember = 3 * time.Millisecond
 )
 
 var (
@@ -45,6 +45,10 @@ type link struct {
 	// peer has only the expected Node, if any, before the handshake.
 	peer        messaging.Peer
 	peerCluster replica.ClusterID
+	// peerMemberCount is that of the peer's hello.
+	peerMemberCount int
+	// suppliesSpoke means that the link has passed admitFirstQuery for a new host of a spoke.
+	suppliesSpoke bool
 	// handleDialResult is called once, when an outbound handshake succeeds or fails.
 	handleDialResult func(reply *hello, err error)
 	// handleAcceptance, if not nil, is called before a dial's handshake, and may close the link.
@@ -288,6 +292,14 @@ func (t *linkTable) closeLink(l *link, cause error) {
 	}
 }
 
+// estimateTableTime returns how long all member tables may take on l, which may be thin if it leaves the site.
+func (t *linkTable) estimateTableTime(l *link) time.Duration {
+	if l.peer.Site == t.self.Site {
+		return 0
+	}
+	return tableTimePerMember * time.Duration(max(l.peerMemberCount, t.state.CountMembers()))
+}
+
 // expireLinks ends the links whose peer does not answer, and idle direct links.
 func (t *linkTable) expireLinks() {
 	if t.expiry.MeasureLateness() >= env.HeartbeatInterval {
@@ -303,13 +315,9 @@ func (t *linkTable) expireLinks() {
 		return now >= deadline
 	}
 	for _, l := range t.listAll() {
-		epochTimeout := answerTimeout
-		if l.peer.Site != t.self.Site {
-			epochTimeout = remoteEpochTimeout
-		}
 		switch {
 		case !l.isEstablished && hasExpired(l.openedAt+handshakeTimeout),
-			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+epochTimeout),
+			l.hasEpochQuery && hasExpired(l.epochsQueriedAt+answerTimeout+t.estimateTableTime(l)),
 			l.activePull != nil && hasExpired(l.queriedAt+answerTimeout):
 			t.countEvent("overlay.links_timed_out")
 			t.failLink(l, errTimeout)

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"ringlet/internal/advice"
@@ -80,7 +81,7 @@ func (h *localHost) hasEpochs(numbers epochNumbers) bool {
 
 func (h *localHost) buildHello() hello {
 	return hello{MinVersion: h.state.Version(), MaxVersion: h.self.MaxVersion, Peer: h.self, Block: h.state.Block(), Cluster: h.getCluster(), Boot: h.boot,
-		CoveringPrefix: h.computeCoveringPrefix()}
+		CoveringPrefix: h.computeCoveringPrefix(), MemberCount: uint16(min(h.state.CountMembers(), math.MaxUint16))}
 }
 
 func (h *localHost) checkCluster(peerName string, peerCluster replica.ClusterID) error {

@@ -211,6 +211,10 @@ func (o *Overlay) handleFrame(l *link, kind frameType, body []byte) error {
 	case framePush:
 		return decodeAndHandle(l, body, o.pushes.handlePush)
 	case frameQuery:
+		if !o.links.admitFirstQuery(l) {
+			o.links.releaseLink(l)
+			return nil
+		}
 		return decodeAndHandle(l, body, o.pulls.handleQuery)
 	case frameAnswer:
 		return decodeAndHandle(l, body, o.pulls.handleAnswer)

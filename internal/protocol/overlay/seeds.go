@@ -42,6 +42,8 @@ type seed struct {
 	isConfirmed bool
 	// failureCount dials in a row have cost the seed a handshake and opened no link.
 	failureCount int
+	// failedRedirectCount dials in a row have failed after the seed had answered.
+	failedRedirectCount int
 	// isDialing is true from dialedAt until the last redirect has been followed.
 	isDialing                    bool
 	dialedAt, retryAt, recheckAt time.Duration
@@ -202,6 +204,10 @@ func (s *seedLinks) followPath(path *seed) {
 	path.isDialing, path.dialedAt = true, s.environment.Now()
 	path.retryAt = path.dialedAt + s.environment.AddJitter(redialInterval)
 	s.dialSeed(path.endpoint, purposeSeed, path, func(result seedDial) {
+		path.failedRedirectCount++
+		if result.err == nil || result.redirectCount == 0 {
+			path.failedRedirectCount = 0
+		}
 		switch {
 		case result.wasNeighbor && s.links.findGossipLink(path.parent) != nil:
 			path.isConfirmed = true
@@ -253,7 +259,7 @@ func (s *seedLinks) dialSeed(seedEndpoint string, reason purpose, path *seed, do
 		dial.hasFailedRedirect = s.hasFailedRedirect
 		if path != nil {
 			dial.redirectKey = path.redirectKey
-			dial.refusesSpokeRedirect = path.failureCount >= maxSpokeRedirectFailureCount && len(s.links.gossip) == 0
+			dial.refusesSpokeRedirect = path.failedRedirectCount >= maxSpokeRedirectFailureCount && len(s.links.gossip) == 0
 		}
 	}
 	dialEndpoint(seedEndpoint, 0)

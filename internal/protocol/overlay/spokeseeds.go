@@ -13,7 +13,7 @@ import (
 const (
 	// minSpokeRedirectMemberCount is the fleet size from which the member tables are larger than the handshakes of those redirects.
 	minSpokeRedirectMemberCount = 256
-	// maxSpokeRedirectFailureCount is the number of failed dials of a seed after which a host without a neighbor asks for the usual redirects.
+	// maxSpokeRedirectFailureCount is the number of failed redirects after which a host without a neighbor asks for the usual redirects.
 	maxSpokeRedirectFailureCount = 2
 )
 
@@ -44,15 +44,26 @@ func (t *linkTable) selectSpokeRedirect(peer messaging.Peer) string {
 	return ""
 }
 
-// releaseSpokeLinks applies those redirects to the links that a host has accepted before it had member tables.
+// releaseSpokeLinks makes the hosts of spokes dial again, if this host has accepted them before it had member tables.
 func (t *linkTable) releaseSpokeLinks() {
 	for _, l := range t.gossip {
-		isFromSpoke := l.isInbound && l.purpose == purposeSeed && t.needsSpokeRedirect(l, l.peer, l.peerCluster != 0)
-		if isFromSpoke && t.selectSpokeRedirect(l.peer) != "" {
+		if l.isInbound && l.purpose == purposeSeed && t.needsSpokeRedirect(l, l.peer, l.peerCluster != 0) {
 			t.countEvent("overlay.spoke_links_released")
 			t.releaseLink(l)
 		}
 	}
+}
+
+// admitFirstQuery reports whether l may carry the state. It may not while another link carries that to the same spoke,
+// as when a downlink has dialed several founders.
+func (t *linkTable) admitFirstQuery(l *link) bool {
+	if l.peerCluster != 0 || !t.needsSpokeRedirect(l, l.peer, false) {
+		return true
+	}
+	l.suppliesSpoke = !slices.ContainsFunc(t.gossip, func(other *link) bool {
+		return other != l && other.suppliesSpoke && other.peerCluster == 0 && other.peer.Site == l.peer.Site
+	})
+	return l.suppliesSpoke
 }
 
 // hasSpokeRedirect reports whether a seed of a large fleet has redirected this host to a neighbor in its own site.

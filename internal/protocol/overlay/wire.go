@@ -85,6 +85,9 @@ type hello struct {
 	// RefusesSpokeRedirect exempts the dialer from the redirects of spokeseeds.go.
 	RefusesSpokeRedirect bool `cbor:"24,keyasint,omitempty"`
 
+	// MemberCount tells a host without a cluster how long the member tables may take.
+	MemberCount uint16 `cbor:"25,keyasint,omitempty"`
+
 	// IsStanding asks the acceptor not to close an idle link of purposeDirect.
 	IsStanding bool `cbor:"20,keyasint,omitempty"`
 	// CoveringPrefix contains every block of Cluster.
