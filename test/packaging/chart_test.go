@@ -92,6 +92,13 @@ func TestChartNamesAMistypedValue(t *testing.T) {
 		formatPoolValues("10.32.16.0/22", "web", "10.32.8.0/24"):     `pools[1].name repeats "web"`,
 		formatPoolValues("10.32.16.0/22", "default", "10.32.8.0/24"): `pools[1].name is "default", which stands for`,
 
+		formatPoolValues("10.23.16.0/22", "db", "10.32.8.0/24"): "pools[0].cidrs[0] is 10.23.16.0/22, which is not inside cidr",
+		formatPoolValues("10.32.16.0/22", "db", "10.48.0.0/24"): "pools[1].cidrs[0] is 10.48.0.0/24, which is not inside cidr",
+		"addedCIDRs: [10.64.0.1/16]":                            "addedCIDRs[0] is 10.64.0.1/16, which has host bits",
+		"settings: {reuse-dealy: 1m}":                           "settings.reuse-dealy is no flag",
+		"settings: {reuseDelay: 1m}":                            "settings.reuseDelay is no flag",
+
+		"staticAddresses: {Shop: [10.32.6.3]}":           "staticAddresses.Shop names no namespace",
 		"staticAddresses: {shop: [10.32.6.300]}":         "staticAddresses.shop[0]",
 		"staticAddresses: {shop: [10.32.6.1/28]}":        "staticAddresses.shop[0]",
 		"staticAddresses: {shop: [10.32.6.0-10.32.6.9]}": "staticAddresses.shop[0]",
@@ -112,7 +119,8 @@ func TestChartNamesAMistypedValue(t *testing.T) {
 	}
 	for _, values := range []string{
 		"{cidr: 240.0.0.0/8, gateway: 240.255.255.254, exclude: [240.255.255.0/25, 240.0.0.9/32]}",
-		formatPoolValues("10.32.16.0/22", "db", "10.32.20.0/24, 10.64.0.0/16"),
+		"addedCIDRs: [10.64.0.0/16]\n" + formatPoolValues("10.32.16.0/22", "db", "10.32.20.0/24, 10.64.0.0/16"),
+		"settings: {reuse-delay: 1m, gc_interval: 1m}",
 		`staticAddresses: {shop: [10.32.6.1, 0.0.0.0/0, "fd00:32::9", "::/0", "fd00:32::/120"]}`,
 		"{cni: {mtu: 9000}, maxSurge: 3, monitoring: {manualURL: 'https://example.com:8443/docs/', dashboardLabels: null}}",
 	} {

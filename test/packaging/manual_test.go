@@ -124,6 +124,8 @@ func TestReferenceMatchesTheExecutable(t *testing.T) {
 		help, _, _ := strings.Cut(runCommand(t, "", ringlet, "daemon", "--help"), "Global Flags")
 		settings := append(listMatches(t, `(?m)^ {6}--([a-z-]+)`, help), "runtime-dir")
 		assert.ElementsMatch(t, settings, listMatches(t, "(?m)^\\| `([a-z][a-z-]+)` \\|", reference))
+		chartSettings := strings.Fields(readFile(t, getSourcePath(t, "packaging/kubernetes/chart/files/settings.txt")))
+		assert.ElementsMatch(t, append(settings, "config"), chartSettings)
 		for _, match := range regexp.MustCompile(`--([a-z-]+) .*\(default "?([^":)][^")]*)"?\)`).FindAllStringSubmatch(help, -1) {
 			row := "| `" + match[1] + "` | `" + strings.Replace(match[2], "m0s", "m", 1) + "` |"
 			assert.True(t, strings.Contains(reference, row), "no row starts with %s", row)

@@ -20,6 +20,8 @@ staticAddresses: {}
 # restarts no pod. Each entry may also have site and masquerade. An example:
 #   - {name: payments, cidrs: [10.32.16.0/22], namespaces: [shop]}
 pools: []
+# The blocks that `ringlet block add` has added. Helm refuses a pool outside cidr and these. This value adds no block.
+addedCIDRs: []
 
 # A node's site is the value of its label siteLabel when it first reaches the cluster, or "default".
 # site, if set, applies to every node.

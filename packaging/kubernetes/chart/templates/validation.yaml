@@ -18,6 +18,9 @@
 {{- end }}
 
 {{- range $namespace, $entries := .Values.staticAddresses }}
+  {{- if regexMatch "[A-Z_. ]" $namespace }}
+    {{- fail (printf "staticAddresses.%s names no namespace, which has only lower-case letters, digits and hyphens" $namespace) }}
+  {{- end }}
   {{- range $index, $entry := $entries }}
     {{- $name := printf "staticAddresses.%s[%d]" $namespace $index }}
     {{- $text := trim $entry }}
@@ -29,7 +32,18 @@
   {{- end }}
 {{- end }}
 
-{{- /* A pool may lie outside cidr, in a block that `ringlet block add` has added. */ -}}
+{{- /* The daemon ignores an unknown variable. A test compares files/settings.txt with its flags. */ -}}
+{{- $settingNames := regexFindAll "[a-z-]+" (.Files.Get "files/settings.txt") -1 }}
+{{- range $name, $_ := .Values.settings }}
+  {{- if not (has ($name | replace "_" "-" | lower) $settingNames) }}
+    {{- fail (printf "settings.%s is no flag of `ringlet daemon`, which has: %s" $name (join ", " $settingNames)) }}
+  {{- end }}
+{{- end }}
+
+{{- $blocks := list $block }}
+{{- range $index, $text := .Values.addedCIDRs }}
+  {{- $blocks = append $blocks (include "ringlet.parseRange" (list (printf "addedCIDRs[%d]" $index) $text) | fromJson) }}
+{{- end }}
 {{- $poolNames := list }}
 {{- $poolRanges := list }}
 {{- range $poolIndex, $pool := .Values.pools }}
@@ -42,6 +56,11 @@
   {{- range $index, $text := $pool.cidrs }}
     {{- $name := printf "pools[%d].cidrs[%d]" $poolIndex $index }}
     {{- $range := include "ringlet.parseRange" (list $name $text) | fromJson }}
+    {{- $isInBlock := false }}
+    {{- range $blocks }}{{ $isInBlock = or $isInBlock (and (ge $range.first .first) (le $range.end .end)) }}{{ end }}
+    {{- if not $isInBlock }}
+      {{- fail (printf "%s is %s, which is not inside cidr %s; if `ringlet block add` has added its block, list that in addedCIDRs" $name $text $.Values.cidr) }}
+    {{- end }}
     {{- range $other := $poolRanges }}
       {{- if and (lt $range.first $other.end) (lt $other.first $range.end) }}
         {{- fail (printf "%s is %s, which overlaps %s of the pool %q" $name $text $other.text $other.pool) }}
