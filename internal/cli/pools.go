@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -56,6 +58,11 @@ func (app *application) newPoolRemoveCommand() *cobra.Command {
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.PoolRemoval{Name: arguments[0]}
+			declared, _ := os.ReadFile(api.GetDeclaredPoolsPath(app.runtimeDirectory)) // Only Kubernetes nodes have it.
+			if slices.Contains(strings.Fields(string(declared)), request.Name) {
+				return fmt.Errorf("the chart's value pools declares %q, so the nodes would add it again; "+
+					"delete that entry with `helm upgrade` first", request.Name)
+			}
 			result, err := postAndPrint(command.Context(), app, api.PoolRemovePath, request, printPoolChange)
 			if result.WasAbsent {
 				command.PrintErrf("ringlet: the cluster has no pool %q\n", request.Name)

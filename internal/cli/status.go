@@ -157,7 +157,9 @@ func listNextSteps(overview *api.Overview) []string {
 	}
 	refusalCount := len(listRefusals(overview))
 	addStepIf(refusalCount > 0, "a peer was refused: give both hosts the same key, --cidr, --gateway and --exclude, or upgrade the older daemon")
-	addStepIf(len(overview.PeerProblems) > refusalCount && overview.StorageError == "", "a connection to a seed failed: correct the cause above, or remove the seed from --join if it is gone")
+	addStepIf(len(overview.PeerProblems) > refusalCount && overview.StorageError == "",
+		"a connection to a seed failed in the last minute, as it does while that seed restarts; if this persists, "+
+			"correct the cause above, or remove a seed that is gone from --join (in the chart, from extraSeeds)")
 	if overview.ClusterID == "" && len(overview.PeerProblems) > 0 {
 		// The daemon's explanation would repeat the failed connections.
 		steps = append(steps, "this host joins by itself once it reaches the cluster; only if none exists yet, run `ringlet init`")

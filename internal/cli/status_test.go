@@ -37,3 +37,12 @@ func TestLoggedIdentityIsAnArgumentOfReclaim(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, parsed)
 }
+
+func TestStatusExplainsAFailedSeedToUsersOfTheChart(t *testing.T) {
+	overview := api.Overview{PeerProblems: []api.PeerProblem{{Endpoint: "192.0.2.1:6790", Message: "refused"}}}
+	var output strings.Builder
+	printText := func(text *printer) { printOverview(text, overview) }
+	require.NoError(t, (&application{output: &output}).printResult(overview, printText))
+	require.Contains(t, output.String(), "while that seed restarts")
+	require.Contains(t, output.String(), "extraSeeds")
+}

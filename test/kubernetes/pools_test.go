@@ -52,6 +52,9 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				end()
 			}
 			require.Equal(t, before, listRingletPods())
+			c.nodes["a-1"].waitForOutput("batch", "cat", api.GetDeclaredPoolsPath(api.DefaultRuntimeDirectory))
+			_, err := c.nodes["a-1"].tryCommand("ringlet", "pool", "remove", "batch")
+			require.ErrorContains(t, err, "would add it again")
 		}},
 		{"selection", func() {
 			r.waitForPods(r.startPod("shop", "by-namespace", "a-1", ""), r.startPod("shop", "by-pod", "b-1", "batch"),

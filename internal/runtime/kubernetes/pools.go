@@ -20,7 +20,8 @@ func (a *agent) watchPools(ctx context.Context) {
 	a.pools = pools.NewWatcher(pools.Config{
 		Declarations: a.server.NewConfigMapListWatch(a.options.poolsConfigMap),
 		Namespaces:   a.server.NewListWatch("namespaces", fields.Everything()),
-		Daemon:       a.client, DataDirectory: a.options.dataDirectory, Logger: a.Logger,
+		Daemon:       a.client, Logger: a.Logger,
+		DataDirectory: a.options.dataDirectory, RuntimeDirectory: a.options.runtimeDirectory,
 	})
 	go a.pools.Run(ctx)
 }

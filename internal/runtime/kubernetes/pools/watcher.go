@@ -39,7 +39,9 @@ type Config struct {
 	Daemon                   *client.Client
 	// DataDirectory keeps the Policy, for a start without the API server.
 	DataDirectory string
-	Logger        *slog.Logger
+	// RuntimeDirectory receives the names of the declared pools, for `ringlet pool remove`.
+	RuntimeDirectory string
+	Logger           *slog.Logger
 }
 
 // Watcher follows the declarations and the namespaces. It reads the namespaces only in a cluster with pools.
@@ -112,12 +114,18 @@ func (w *Watcher) GetPolicy() (_ Policy, isKnown bool) {
 	return nil, false
 }
 
-// SavePolicy writes the newest policy to DataDirectory. The caller holds the daemon's lock.
+// SavePolicy writes the newest policy and the names of the declared pools. The caller holds the daemon's lock.
 func (w *Watcher) SavePolicy() error {
-	if policy, isKnown := w.GetPolicy(); isKnown {
-		return nodefs.SaveJSON(w.getPolicyPath(), policy)
+	policy, isKnown := w.GetPolicy()
+	if !isKnown {
+		return nil
 	}
-	return nil
+	var names []byte
+	for _, declared := range *w.declarations.Load() {
+		names = fmt.Appendln(names, declared.Name)
+	}
+	return errors.Join(nodefs.SaveJSON(w.getPolicyPath(), policy),
+		nodefs.UpdateFile(api.GetDeclaredPoolsPath(w.RuntimeDirectory), names, 0o644))
 }
 
 // TakeChange reports whether the policy has changed since the last call.
