@@ -97,7 +97,7 @@ func (app *application) newDaemonCommand() *cobra.Command {
 		"`routes` to keep in the kernel: none, auto (to every host, in VXLAN unless it is on this link), vxlan (always in VXLAN), all (to the hosts on this link) or own (only this host's CIDRs)")
 	flags.Uint16Var(&config.VXLANPort, "vxlan-port", routes.DefaultVXLANPort, "UDP `port` of VXLAN; the same on every host")
 	flags.BoolVar(&config.AcceptsVXLAN, "accept-vxlan", false, "with --install-routes all or own, also accept VXLAN packets, while hosts switch modes")
-	flags.StringVar(&config.BGPSocket, "bgp-socket", "", "control `socket` of BIRD, whose dead BGP sessions count as routing problems")
+	flags.StringVar(&config.BGPSocket, "bgp-socket", "", "control `socket` of BIRD, whose dead BGP sessions and missing routes count as routing problems")
 	flags.BoolVar(&config.Masquerades, "masquerade", false, "give connections that leave the cluster's blocks this host's source address")
 	flags.StringVar(&config.MetricsListen, "metrics-listen", "", "`IP:PORT` for /metrics, /healthz and /readyz")
 	flags.StringVar(&values.logLevel, "log-level", "info", "lowest `level` that is logged: debug, info, warn or error")

@@ -90,7 +90,9 @@ func (i *instance) getRoutes(includesFleet bool, afterRevision string, cancelled
 
 func (i *instance) reportRoutes(overview *api.Overview) {
 	status := i.routeInstaller.GetStatus()
-	status.Problems = slices.Concat(status.Problems, i.routeWatch.companions.ListRouteProblems())
+	bgpProblems := i.routeWatch.companions.ListRouteProblems(
+		i.node.Replica.Plan().ListPrefixes(), i.routeWatch.feed.ExpectsPeerRoutes())
+	status.Problems = slices.Concat(status.Problems, bgpProblems)
 	overview.Notices = append(overview.Notices, i.routeWatch.companions.ListNotices()...)
 	overview.Routes = api.RouteStatus{InstalledCount: status.RouteCount, UnroutedPeerCount: status.UnroutedPeerCount, Problems: status.Problems}
 	overview.Notices = append(overview.Notices, status.Problems...)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -25,6 +26,8 @@ type Session struct {
 	IsEstablished bool
 	// Detail is the session's state and last error, such as "Active Socket: Connection refused".
 	Detail string
+	// ImportedCounts has the number of accepted routes for each family that the session carries: "ipv4" or "ipv6".
+	ImportedCounts map[string]int
 }
 
 // RunCommand returns the lines of the reply, without their codes.
@@ -62,16 +65,29 @@ func readReply(lines *bufio.Scanner) (reply []string, _ error) {
 
 // ListSessions returns the configured BGP sessions.
 func ListSessions(socketPath string) ([]Session, error) {
-	reply, err := RunCommand(socketPath, "show protocols")
+	reply, err := RunCommand(socketPath, "show protocols all")
 	return parseSessions(reply), err
 }
 
 func parseSessions(reply []string) (sessions []Session) {
+	// family is that of the current channel, or "" outside the channels of a session.
+	family, isInSession := "", false
 	for _, line := range reply {
+		switch fields := strings.Fields(line); {
+		case len(fields) == 0: // An empty line ends each protocol.
+			family, isInSession = "", false
 		// The columns are Name, Proto, Table, State, Since and Info.
-		if fields := strings.Fields(line); len(fields) >= 5 && fields[1] == "BGP" {
-			detail := cmp.Or(strings.Join(fields[5:], " "), fields[3])
-			sessions = append(sessions, Session{Name: fields[0], IsEstablished: fields[3] == "up", Detail: detail})
+		case len(fields) >= 5 && fields[1] == "BGP" && !isInSession:
+			isInSession = true
+			sessions = append(sessions, Session{
+				Name: fields[0], IsEstablished: fields[3] == "up",
+				Detail: cmp.Or(strings.Join(fields[5:], " "), fields[3]), ImportedCounts: map[string]int{},
+			})
+		case len(fields) == 2 && fields[0] == "Channel" && isInSession:
+			family = fields[1]
+		// Only a channel that is not down has this line.
+		case len(fields) >= 2 && fields[0] == "Routes:" && family != "":
+			sessions[len(sessions)-1].ImportedCounts[family], _ = strconv.Atoi(fields[1])
 		}
 	}
 	return sessions

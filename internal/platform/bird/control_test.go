@@ -11,9 +11,27 @@ import (
 
 const protocolsReply = `2002-Name       Proto      Table      State  Since         Info
 1002-device1    Device     ---        up     20:00:00.000  
- 192.0.2.1  BGP        ---        up     20:00:01.000  Established   
- 192.0.2.2  BGP        ---        start  20:00:00.000  Active        Socket: Connection refused
- disabled   BGP        ---        down   20:00:00.000  
+1006-
+1002-192.0.2.1  BGP        ---        up     20:00:01.000  Established   
+1006-  Description:    The BGP session of rack a1
+   BGP state:          Established
+     Neighbor address: 192.0.2.1
+   Channel ipv4
+     State:          UP
+     Routes:         3 imported, 2 exported, 1 preferred
+   Channel ipv6
+     State:          DOWN
+ 
+1002-static1    Static     master4    up     20:00:00.000  
+1006-  Channel ipv4
+     State:          UP
+     Routes:         9 imported, 0 exported, 9 preferred
+ 
+1002-192.0.2.2  BGP        ---        start  20:00:00.000  Active        Socket: Connection refused
+1006-  BGP state:          Active
+ 
+1002-disabled   BGP        ---        down   20:00:00.000  
+1006-
 0000 
 `
 
@@ -25,7 +43,9 @@ func TestReplyListsOnlyBGPSessions(t *testing.T) {
 	reply, err := readText(protocolsReply)
 	require.NoError(t, err)
 	require.Equal(t, []Session{
-		{"192.0.2.1", true, "Established"}, {"192.0.2.2", false, "Active Socket: Connection refused"}, {"disabled", false, "down"},
+		{"192.0.2.1", true, "Established", map[string]int{"ipv4": 3}},
+		{"192.0.2.2", false, "Active Socket: Connection refused", map[string]int{}},
+		{"disabled", false, "down", map[string]int{}},
 	}, parseSessions(reply))
 }
 

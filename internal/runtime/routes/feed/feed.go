@@ -78,6 +78,13 @@ func (f *Feed) ListRoutes(includesFleet bool) api.Routes {
 	return api.Routes{Hosts: view.ListLocalRoutes(f.host), Revision: f.local.formatRevision()}
 }
 
+// ExpectsPeerRoutes reports whether the host has a neighbor, and another host owns addresses.
+func (f *Feed) ExpectsPeerRoutes() bool {
+	self := f.host.Membership.GetNewestOwnerID()
+	isPeer := func(owner hostid.ID) bool { return !owner.IsPool() && owner.Node != self.Node }
+	return len(f.host.Overlay.Neighbors()) > 0 && f.host.Replica.Ring().HasOwner(isPeer)
+}
+
 // DescribeOwnership returns what a reconciler with config needs. It serves only one reconciler.
 func (f *Feed) DescribeOwnership(config routes.Config, query routes.Query, hasLeft bool) routes.Ownership {
 	state, self, changes := f.host.Replica, f.host.Membership.GetNewestOwnerID(), f.changes
