@@ -35,9 +35,32 @@ The market of `protocol/refill` runs once per pool, behind a network that wraps 
 | With 19 sites, a pool that began in two depots stayed there. The totals omit the spokes, so every target was 0. | A test with spokes | Hubs scale their totals to the pool's size, and collect the surplus of spokes. |
 | Two sites exchanged the addresses of an 8-address pool again and again. A change by one address is reported late, so a matchmaker ordered three times on the same counts. | The campaign | No second order until the site's counts have changed. A tiny pool in 2 or 3 sites then settles within 15 exports in each of 40 seeds; without the rule, one seed needed 20. |
 
-**Not built:** returning a pool's fragments, moving the addresses of hosts that do not use a pool to its matchmakers, and a setting that fetches a pool before a host's first start.
+The second fix was later replaced: a matchmaker now reports each grant of its balancer at once, which gave the same moves in all 40 seeds with less code.
+
+**Stock.** A site's matchmakers collect the addresses of the hosts that do not use the pool. One rule thereby shortens a first start to one round trip, ends the market of a CIDR's earlier owner, and returns the reserves of former users. A count of unused addresses in each report was the alternative. It needed a new field, whereas a host that retains nothing already shows that it is no user. A host with allocations keeps its free addresses, because collecting them one by one would cut the ring. [N445](bug-n445-first-starts-in-many-pools.md) has the gains, and the flow control between hosts.
+
+Delaying the site sums by 300 ms made tiny pools move up to 17 addresses of 16, so a pool's balancer runs every 750 ms. That made `pool add` reach its timeout of 10 s, because a first export takes only a sixteenth of the donor's space. Running again after 250 ms, if the last grant had at least 8 addresses, took it from 8.2 to 5.2 s (simulated, 100 hosts, a /21).
+
+**Not built:** a setting that fetches a pool before a host's first start.
 
 ## Measurements
+
+All are of real daemons, three runs each, on a virtual machine that other work shared. *Preset* is `ringlet-testbed bench pools --hosts 200` with seeds 1 to 3 on 3 cores, at commit `a5c047d4`. *Latency* is `go test -tags latency ./test/cluster -run Latency -v -count 3` on 2 cores, with logs in memory.
+
+| Measure | Target | Method | Result |
+|---|---|---|---|
+| An allocation from a pool | ≤ 1.05 | Latency: one daemon with 33 pools, 18,000 requests in random order; ratio of the medians | 1.043, 1.049, 1.045 against a request whose body names no pool. **Missed** against one without a body: 1.078, 1.083, 1.087, which is 27 to 30 µs. |
+| Starved, apart from first starts | ≤ 0.5% | Preset | 0 of 2,474; 1 of 2,558; 1 of 2,457 |
+| A first start, p99 | ≤ 10 ms plus two round trips | Latency: 25 hosts of one site, about 705 first starts in 32 pools | 5.0, 5.0, 5.5 ms |
+| | | Preset: about 136 first starts, at 67 daemons per core and including those that needed another site | **Missed** twice: 19.6, 18.7, 8.2 ms |
+| A stable address's move, p99 | The same | Latency: 5 hosts, 500 claims directly after the release | 7.5, 3.3, 3.8 ms |
+| | | The same, 20 ms after the release | 2.6, 2.7, 3.1 ms |
+| A host that uses no pool | ≤ 1.05, apart from ring records | Preset: the median of 66 such hosts | It sends no pool message and has 8 links, in each run. 9, 10 and 7 of them are matchmakers or owners, and do send some. |
+| | | Its totals, records included | 6.9, 7.1 and 7.7 frames a second; 28.8, 28.8 and 28.9 MB, with about 4,100 ranges. The control, the same trace without pools, was starved by other work, so **the ratios are not measured**. The first version had 1.12 and 1.07. |
+
+While 1,800 other daemons saturated the machine, the latency tests' p99 was 27 to 84 ms. A loop of allocations and releases in a pool with about 40 free addresses per host took 1.38 times as long as one in a default pool with 1,300, which is no comparison of like with like, but is what a small pool costs.
+
+### The first version
 
 The preset `pools` has 32 pools of 256 to 4,096 addresses, each 80% full, with at least 4 free addresses per host that uses it. It ran once for each row, with 400 real daemons on 6 cores. Other work shared the machine, and the runs are of different commits of one hour.
 
@@ -51,7 +74,7 @@ The preset `pools` has 32 pools of 256 to 4,096 addresses, each 80% full, with a
 
 About a tenth of the hosts that use no pool are matchmakers of some, and do pay for them. So does an earlier owner of a pool's CIDR, until its addresses are taken. In the split, the fleet made about 32,000 dials; we infer that many were redials between the pools' matchmakers.
 
-The first version filled the pools in 20 s and collapsed, which is now the preset `pools-burst` and the open bug [N445](bug-n445-first-starts-in-many-pools.md). Two changes followed from that run. The fill changed too, so their gains are not separate:
+The first version filled the pools in 20 s and collapsed, which is now the preset `pools-burst` and the bug [N445](bug-n445-first-starts-in-many-pools.md). Two changes followed from that run. The fill changed too, so their gains are not separate:
 
 | Change | Before | After |
 |---|---|---|

@@ -24,3 +24,5 @@ Five daemons and the testbed's loopback proxy on 2 cores, of a machine that ran 
 | At once | tmpfs | 2.3 to 2.6 | 4.2, 4.3, 21.6 |
 
 Six earlier runs of 500 immediate claims had a p99 of 5.6 to 52 ms, and four of them missed the target. An immediate claim waits for the previous host's scan of the network namespaces, which is the likely cause; it was not isolated. A StatefulSet's new pod is created only after the old one has ended, so the first two rows apply to it.
+
+The code of a move has not changed since, but [three later runs](pools.md#measurements) on otherwise idle cores met the target, also for immediate claims. They move each of 250 addresses once in a round, as replicas do.
