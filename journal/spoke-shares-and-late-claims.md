@@ -16,6 +16,8 @@ The totals named only the hubs, so a depot's target was the hubs' mean: 900 addr
 
 The first guess was that depots only had to take less. Most of the gain comes from hubs that see the depots' surplus and collect it ahead of demand. A spoke still needs the limit, or the other spokes' surplus would make the hubs look too poor to order from.
 
+One later run of `small-sites` on real daemons, with the seed that had refused 798, refused none. That commit had other changes too.
+
 ## What starves in `zones`
 
 Real daemons, `zones-faults` with 1,800. Outside the 20 s of the mass failure, one ordinary start waited for a peer. The others that starved were moves of stable addresses (3% of the starts) and first starts of joiners. Both always need a peer, and the simulator counts neither.
@@ -48,7 +50,7 @@ Under a steady load, 79% of the reports were sums between matchmakers. Their sma
 
 Only the slower sums were kept. With slower totals, returns between sites went on for longer, and `TestHostsAgreeBetweenRewrites` failed on 4 of 8 seeds instead of none.
 
-Before that change, `zones` with 2,800 hosts in two sites, both with leaves, had 0.68. It starved none of 92,752 ordinary starts, wrote 0.11 records per start, and reused under 0.1% of the addresses within 10 s. That run took 13 minutes of a core, and the cost is quadratic, so 16,000 hosts were not simulated.
+Before that change, `zones` with 2,800 hosts in two sites, both with leaves, had 0.68. It starved none of 92,752 ordinary starts, wrote 0.11 records per start, and reused under 0.1% of the addresses within 10 s. That run took 13 minutes of a core, and the cost is quadratic, so 16,000 hosts were not simulated. Runs with a site of 3,870 hosts, and with 303 sites, were stopped before they gave a result.
 
 ## `waves-75` with 1,800 real daemons
 
