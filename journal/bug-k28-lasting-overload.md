@@ -1,4 +1,4 @@
-# K28: an overload outlasted its cause (partly open)
+# K28: an overload outlasted its cause
 
 **Found by.** The models that wrote the code, in the testbed's presets.
 
@@ -76,9 +76,7 @@ No start was refused in these runs. Over nine seeds, `herd-1s` sent 15.0 frames 
 
 **The searches are gone.** That left one of 7,200 seeds (3652), and 18 of 100 seeds on which all hosts had had recent starts. Both had one cause: a waiting host searched because time had passed. Matchmakers now know all space, and a full block without a fault has a flood at most every 10 s per site; see [matchmakers-know-all-space.md](matchmakers-know-all-space.md). `TestStartAmongBusyHostsThatAllOrderIsServed` passes on 800 seeds (`-busy-seed-count`), and the test of the searches on seeds up to 900 and on 3652.
 
-**Still open.**
-
-- After a restart of many hosts, overloaded ones pull 3.9 records for each one that they lack, down from 4.6.
+**The last expected failure.** After a restart of many hosts, overloaded ones pulled 3.9 records for each one that they lacked, down from 4.6. With [coverage that outlasts pulls](pull-coverage.md) they pull 1.96, just under the test's limit of 2. Refusals under overload remain as K17.
 
 **Variants with 1,800 daemons.** One idle machine with 32 cores ran `waves-75`, seed 8402, until just after the end of its load. The runs were interrupted, and their histories gave no count of refusals. Runs 1 and 6 are commit aba4f08.
 

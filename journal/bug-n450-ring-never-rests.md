@@ -26,4 +26,6 @@ No record was late. But an operator who compares digests cannot tell that from a
 | Before | 18 | 1 s | After 29 s |
 | After | 5, all inside rounds | 3 s | After 9 s |
 
+With real daemons, one run each, the hosts agreed 7.1 s after the load before the change and 2.6 s with it (560 daemons on ten cores; the first run shared them). With 1,800 daemons on 32 cores that also had other load, the verdict passed and they agreed after 7.5 s.
+
 `TestHostsAgreeBetweenRewrites` fails without the change. `TestIdleHostsRewriteWhileOthersTransferSpace` excludes the first option.

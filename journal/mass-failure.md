@@ -96,4 +96,4 @@ No run that reported had a duplicate or a loss.
 
 **The first two versions could collapse for minutes,** which 4c224661 never did. Each removed flood had left a unicast that still grew with timeouts: probes of all voters of another site, and pulls that were cancelled and started again. Runs with 400 daemons had shown none of that before the first benchmark. Three runs without a collapse do not prove that the loop is gone.
 
-**Open: the verdict `convergence` failed in the third run of b346c10f and of d25c0967.** Both had agreed after the heal, but no poll in the 30 s after the load ended found one digest on all hosts. The guess is that rewrites and returns keep a record in a slow wave at every poll, as in the first prototype. That was not traced, and it has no test yet.
+**The verdict `convergence` failed in the third run of b346c10f and of d25c0967.** No poll in the 30 s after the load found one digest on all hosts, because of background rewrites: see [N450](bug-n450-ring-never-rests.md). [Repeated pulls](pull-coverage.md) have their own page.

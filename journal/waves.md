@@ -103,7 +103,7 @@ So the change halves the pulls, but did not end the overload by itself. In both 
 - The parent's timeout of 750 ms is gone, because a timeout must not add work. A paused host delays its subtree until its links fail, after 5 to 7 s.
 - A causal message on any link but that to the parent costs its receiver one round trip.
 - The history takes up to 2 MB.
-- Below cluster version 5 every link pushes, and an older daemon's vector does not advance for upgraded hosts.
+- Every link to an older daemon pushes, and its vector does not advance for upgraded hosts. At first that held for all links below cluster version 5; [pull-coverage.md](pull-coverage.md) has that change and the later ones.
 
 ## Reaching a fresh address
 

@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/testing/knownbug"
 )
 
 // fragmentRing makes all hosts together write about recordCount records.
@@ -29,9 +27,8 @@ func (f *fleet) computePullRatio() float64 {
 
 func TestPullFetchesLittleMoreThanWhatWasMissed(t *testing.T) {
 	t.Parallel()
-	// After a split, each of the four links between the sites may fetch the difference once.
-	// Each new link and each new parent also fetches the records that no wave has covered yet.
-	for name, maxRatio := range map[string]float64{"site_split": 4.2, "paused_tenth": 1.8} {
+	// Each new parent also fetches the records that no wave has covered yet.
+	for name, maxRatio := range map[string]float64{"site_split": 1.5, "paused_tenth": 1.5} {
 		f := startCluster(t, 1, fleetCIDR, 20, 10)
 		f.fragmentRing(20_000)
 		f.measureHeal(listFaults()[name], 9*time.Second, 300)
@@ -53,11 +50,7 @@ func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
 	clear(f.counters)
 	f.runGrants(400, 25*time.Second)
 	f.runUntil(2*time.Minute, "convergence", f.isConverged)
-	var violation error
-	if ratio := f.computePullRatio(); ratio > 2 {
-		violation = fmt.Errorf("the hosts have pulled %.1f records for each new one", ratio)
-	}
-	knownbug.ExpectFailure(t, "K28", violation, "records for each new one")
+	assert.LessOrEqual(t, f.computePullRatio(), 2.0, "records pulled for each new one")
 }
 
 // Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.

@@ -7,7 +7,7 @@ import (
 
 func (o *Overlay) assembleGossip() {
 	epochs := &epochExchange{localHost: o.localHost}
-	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: env.DistantPast, lostAt: env.DistantPast}
+	o.tree = &pushTree{localHost: o.localHost, links: o.links, updatedAt: env.DistantPast, lostAt: env.DistantPast, ringChangedAt: env.DistantPast}
 	o.fetcher = &epochFetcher{localHost: o.localHost, links: o.links, epochs: epochs, queues: o.queues}
 	o.waves = &waveRelay{localHost: o.localHost, links: o.links, tree: o.tree, epochs: epochs}
 	o.pulls = &puller{localHost: o.localHost, links: o.links, tree: o.tree, waves: o.waves, fetcher: o.fetcher, queues: o.queues, observers: o.observers}
@@ -31,6 +31,9 @@ func (o *Overlay) gossipChange(change replica.Change) {
 		o.links.cancelLinks()
 	}
 	o.pulls.changedCount, o.pulls.changedAt = o.pulls.changedCount+len(change.Changed), o.environment.Now()
+	if len(change.Changed) > 0 {
+		o.tree.ringChangedAt = o.environment.Now()
+	}
 	o.pushes.queueChange(change)
 	if change.Genesis != nil || change.Epoch != nil {
 		o.fetcher.scheduleFetch()

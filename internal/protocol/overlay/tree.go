@@ -23,6 +23,9 @@ const (
 	maxTreeDepth, maxTreeDistance = 24, 12
 	// minDepthGain is the least gain for which a host replaces a working parent.
 	minDepthGain = 2
+	// While the ring has changed within busyDuration, a new parent costs pulls, also in the host's subtree. A host then
+	// keeps a working parent until its position has been constant for settleDuration, unless that is deep or has another root.
+	busyDuration, settleDuration, maxSettlingDepth = 1500 * time.Millisecond, 10 * time.Second, maxTreeDepth * 2 / 3
 	// treeUpdateInterval is the least time between two evaluations.
 	treeUpdateInterval = 5 * time.Millisecond
 	// holdDown is how long a host that has lost its path to the root adopts no other, so that its former
@@ -100,6 +103,8 @@ type pushTree struct {
 	// former is the position that limits the next ones until stretchEnd.
 	former     treeNotice
 	stretchEnd time.Duration
+	// movedAt is when position last changed, and ringChangedAt when the ring did.
+	movedAt, ringChangedAt time.Duration
 }
 
 // supportsWaves reports whether both daemons of l have waves, whatever the cluster version.
@@ -214,7 +219,9 @@ func (t *pushTree) selectParent() {
 		}
 		// A new parent costs a pull, and a further link into a spoke another copy of each wave.
 		isSmallGain := position.Depth+minDepthGain > best.Depth || (l.peer.Site != t.self.Site && !layout.IsHub(t.self.Site))
-		if parent == nil || parent != t.parent || position.treePath != best.treePath || !isSmallGain {
+		isKept := parent != nil && parent == t.parent && position.Root == best.Root &&
+			((position.treePath == best.treePath && isSmallGain) || t.awaitSettling(best))
+		if !isKept {
 			parent, best = l, position
 		}
 	}
@@ -227,10 +234,27 @@ func (t *pushTree) selectParent() {
 	if t.position.Root != 0 && t.position.isNearerThan(best) && t.updatedAt >= t.stretchEnd {
 		t.stretchEnd = t.updatedAt + stretchDuration
 	}
+	if best != t.position || parent != t.parent {
+		t.movedAt = t.updatedAt
+	}
 	t.parent, t.position = parent, best
 	if remaining := t.stretchEnd - t.updatedAt; remaining > 0 {
 		t.task.ScheduleWithin(remaining)
 	}
+}
+
+// awaitSettling reports whether the host keeps a working parent, which offers position, for now.
+func (t *pushTree) awaitSettling(position treeNotice) bool {
+	movedAt := t.movedAt
+	if position != t.position {
+		movedAt = t.updatedAt
+	}
+	remaining := min(movedAt+settleDuration, t.ringChangedAt+busyDuration) - t.updatedAt
+	if remaining <= 0 || position.Depth >= maxSettlingDepth {
+		return false
+	}
+	t.task.ScheduleWithin(remaining)
+	return true
 }
 
 func (t *pushTree) shouldBeLazy(l *link) bool {

@@ -197,6 +197,28 @@ func TestTreeEntersEachSpokeOnceAndHasItsRootInAHub(t *testing.T) {
 	}
 }
 
+func TestBusyHostsKeepWorkingParentsUntilTheyHaveSettled(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 300)
+	sumDepths := func() (sum int) {
+		for _, current := range f.hosts {
+			sum += int(current.tree.position.Depth)
+		}
+		return sum
+	}
+	restarted := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.tree.position.Depth != 1 })[1:]
+	f.runGrants(50, time.Second)
+	f.killHosts(restarted...)
+	f.startHosts(restarted...)
+	f.runGrants(50, settleTime)
+	unsettledSum := sumDepths()
+	clear(f.counters)
+	f.runGrants(50, settleDuration-settleTime-time.Second)
+	assert.Zero(t, f.counters["overlay.parents_changed"])
+	f.runGrants(50, 2*settleDuration)
+	assert.Less(t, sumDepths(), unsettledSum)
+}
+
 // measureElection returns the frames and the changes of a parent per host, until the tree has settled after action.
 func (f *fleet) measureElection(action func()) (frameCount, parentCount float64) {
 	clear(f.counters)
