@@ -36,7 +36,7 @@ Real daemons, `pools-burst`, on a machine that other work shared:
 
 We guessed that handshakes were the rest of the cause, but the delayed dial alone did not help, and its own gain is unproven. That run had 1,602 timeouts instead of 235. A profile showed that every preamble made the receiver rebuild all pools to validate them, which took 9% of all processor time while pools were added.
 
-The run with 173 refusals had a third more exports than one without. In a burst the users' reports are late, so a site seems to have lost what its matchmakers have granted. We infer that the balancers then exported the stock, so they now pause on an overloaded host. `pools-burst` has not run since that change.
+The run with 173 refusals had a third more exports than one without. In a burst the users' reports are late, so a site seems to have lost what its matchmakers have granted. We infer that the balancers then exported the stock, so they now pause on an overloaded host. One run since then, of 134 daemons on 2 cores, refused none.
 
 ## What remains
 
