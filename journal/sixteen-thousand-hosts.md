@@ -23,3 +23,7 @@ The second and third runs wait until 1,800 daemons pass on 32 cores.
 | Sent per daemon | | 27 kB/s | |
 
 **The answer is yes, but the run found a cost that one machine had hidden.** The hosts pulled 281 million records for 48 million new ones, in 48,000 catch-ups. On one machine they pull about 22 million, in 5,000, and send 9 kB/s.
+
+## Before borrowing 140 machines
+
+With 1,800 daemons on 32 cores, `zones-faults` passed every verdict on 7b2db38a and on 9b4a30c0. `mass-failure` refused nothing in three runs, and `waves-75` in two of three; the third lost a tenth of its processor time to steal. `release-check` had not passed: it begins with 1,800 daemons of 4c224661, which saturate the machine. The large runs contain no upgrade, so they did not wait for it.
