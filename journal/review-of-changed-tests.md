@@ -94,13 +94,13 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Restored.** It drops nothing, and counts the relays of a requester that coordinates no round. |
 | `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Restored: under 50 in those 2 s. |
 | `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | Restored. |
-| `TestLoadedFleetConvergesSoonAfterAnyHeal` † | 1 s became 3.5 s. | Weaker by design. Needs faster waves after a heal. |
-| `TestTwoHostsConvergeWithinOneWaveOfHealing` † | 1 s became 1.1 s. | Weaker by design, likewise. |
-| `TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail` † | 3 s became 9 s, and links may fail. | Weaker by design. Needs the parent's timeout. |
-| `TestPullFetchesLittleMoreThanWhatWasMissed` | The ratio for a paused tenth is 1.8 instead of 1.5. | Weaker by design. Needs pulls that omit known uncovered records. |
-| `TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight` | One pull became any number, with under 1,000 records and no hashes. | Weaker by design. Needs the replay on direct links. |
+| `TestLoadedFleetConvergesSoonAfterAnyHeal` † | 1 s became 3.5 s. | Still weaker: 1.3 to 3.5 s were measured. See [pull-coverage.md](pull-coverage.md#limits-of-earlier-tests-that-did-not-return). |
+| `TestTwoHostsConvergeWithinOneWaveOfHealing` † | 1 s became 1.1 s. | Still weaker: up to 1.011 s, which is one wave and one hop. |
+| `TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail` † | 3 s became 9 s, and links may fail. | Still weaker. It needs the parent's timeout, which adds pulls under overload. |
+| `TestPullFetchesLittleMoreThanWhatWasMissed` | The ratio for a paused tenth is 1.8 instead of 1.5. | Restored: 1.5, now also after a split, where it was 4.2. Measured: 1.07 and 1.04. |
+| `TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight` | One pull became any number, with under 1,000 records and no hashes. | Still weaker: 20 pulls, of 30 records in all. A replay would send 1,000. |
 | `TestTreeRepairsItselfAfterLosingRoots` | The tolerance of the copies is 0.02 instead of 0.01. | Restored: 0.01, beyond one copy on each link to the root. |
-| `TestRestartedHostPullsLittleFromABusyRing` | 1 s became 2 s, and the ring first converges. | Weaker by design. Add a restart without that wait. |
+| `TestRestartedHostPullsLittleFromABusyRing` | 1 s became 2 s, and the ring first converges. | Still weaker. Without the wait, 5 of 10 seeds take 1.005 s, and two pull 417 and 540 records instead of under 400. |
 | `TestRestartedHostPullsOnlyWhatItMissed`, `TestReconnectCostFollowsDifference` | Longer waits before the fault. The former allows 10 repeated records instead of 138. | By design. |
 | `TestLateHostDropsOnlySearchesAndOnlyBriefly`, malformed offers | Deleted with their code (`2ea983ac`, `3533aab9`). | Equivalent. |
 | `30215391`, `5aa508e1`, `de43d111` † | A depot's simulated queue, a wait for the witnesses, a ported mutation. | Equivalent. |
