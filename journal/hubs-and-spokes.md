@@ -35,6 +35,8 @@ Only the spoke needs to dial, but then no host notices a dead one-host site. So 
 
 Behind the kernel's token bucket, which drops packets, 30 sites receive 39 kbit/s in the 10 s after the heal, and 1 kbit/s from 20 s on.
 
+`depots` with 560 real daemons on 10 shared cores, one run with 11 depots, had no violation and no refusal; 1.2% of the starts starved. The depots' links carried at most 1.6% of their rate. At the end, their hosts had 7 links on average, and at most 16. Direct links can raise that for 15 s after a round or an export, because every member of a depot is a voter.
+
 Each change's own gain, **simulated** with the whole protocol, for 9 hosts in 3 hubs and 100 depots after the same cut. The depots are suspended and readmitted. The simulated link queues without a limit, which is worse than TCP.
 
 | Added to the previous row | Sent until the fleet is idle | One ring |
