@@ -29,4 +29,25 @@ kube-router v2.1.0 had enforced an ingress policy in a trial. With IPv6 enabled,
 
 kube-router leaves its rules when it stops. Deleting them in a `preStop` hook would open every pod at each restart, and its `--cleanup-config` also flushes IPVS. So the upgrade that disables it runs a pod that deletes only its rules.
 
+A rollback or Argo CD deletes the DaemonSet without that upgrade, and the rules went on blocking. Now the enforcer's pod also deletes them if its DaemonSet is gone when it stops. kube-router's image has no client for that question, so an init container copies `ringlet-kubernetes` in, and each new release of Ringlet restarts the enforcers. The cleanup pods stay, because a pod that is in a crash loop at that moment runs nothing.
+
+## Rollbacks and modes that lose traffic
+
+A model that acted as an operator lost 44 to 104 s of traffic on four nodes with `helm rollback` from `bgp` to the first revision. Helm renders no template for a rollback. It deleted every BIRD at once, and each updated node then sent VXLAN to nodes that did not accept it. The same tester saw `direct` roll out on routed sites.
+
+| Option | Result |
+|---|---|
+| A `pre-rollback` hook | Rejected. Every rollback, also from a broken release, would wait for a pod, and Argo CD would not run it. |
+| Complete the rollback through a transitional mode | Rejected. It needs two barriers across all nodes, and BIRD's pods have lost their ServiceAccount by then. |
+| Compare the routing problems after the takeover | Rejected. Each attempt would cut the node off for 6 s, and a split or a dead session would halt unrelated rollouts. |
+| Check before the takeover, from configuration only | Chosen. The new pod compares its mode with the last ready pod's, and for `direct` asks the kernel for each peer's path. A deleted BIRD runs on while its daemon needs it. |
+
+The check would strand a node that was down during the steps, so it ends once half of the nodes are updated. [N453](bug-n453-unchecked-routing-step.md) has what remains.
+
+## Sessions that are up and carry nothing
+
+With only an IPv4 peer in a dual-stack cluster, or with `import none` on the router, traffic was dead and health was green. The daemon now reads each session's channels. BGP has no reply to a rejected route, so the evidence is that a host with a neighbor has learned no route of a family. A router may announce only a default route, so BIRD accepts that without installing it, and it counts. These problems never change a pod's readiness. [N452](bug-n452-partial-bgp-filter.md) has what remains.
+
+## Images
+
 No registry was reachable, so the tests assemble an image from the machine's BIRD, iptables and a kube-router built from source. The upstream image and the Debian base of the BGP image have not been run.

@@ -11,6 +11,8 @@ type Status struct {
 	StorageError string `json:"storage_error,omitempty"`
 	// IsDrained means that `ringlet drain` is in effect.
 	IsDrained bool `json:"drained,omitempty"`
+	// NeedsBGP means that only the BIRD at --bgp-socket routes to other hosts' containers.
+	NeedsBGP bool `json:"needs_bgp,omitempty"`
 	// HostID is empty while the host has no admitted identity.
 	HostID    string       `json:"host_id"`
 	Name      string       `json:"name"`

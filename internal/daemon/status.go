@@ -5,6 +5,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/runtime/servicecidrs"
 )
@@ -16,6 +17,7 @@ func (i *instance) buildStatus() api.Status {
 	status.BytesSent, status.BytesReceived, status.BytesSentBySite = traffic.BytesSent, traffic.BytesReceived, traffic.BytesSentBySite
 	status.FramesSent, status.LinkCount = traffic.FramesSent, i.transport.CountLinks()
 	status.Version, status.Counters = i.config.Version, maps.Clone(i.environment.Counters)
+	status.NeedsBGP = i.config.InstallRoutes == routes.Own && i.config.BGPSocket != ""
 	if err := savedstate.ConvertError(i.store.Err()); err != nil {
 		status.StorageError = err.Error()
 	}

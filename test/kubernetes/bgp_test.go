@@ -1,11 +1,14 @@
 package kubernetes
 
 import (
+	"errors"
 	"os/exec"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 // bgpValues selects the IPv4 peers by gateway, and the IPv6 peers by zone. They match testdata/router.sh.
@@ -28,6 +31,13 @@ func TestChartConnectsRoutedSitesWithBGP(t *testing.T) {
 			s.installWithPods()
 		}},
 		{"switch from auto", s.switchToBGP},
+		{"rollback that skips the steps", s.checkRollbackFromBGP},
+		{"filter that rejects the nodes' routes", func() {
+			s.editRouterConfig("s/ipv4 { import all;/ipv4 { import none;/")
+			s.waitForProblem("a-1", "the routers announce no IPv4 route")
+			s.checkFilterOfOneNode()
+			s.waitForSessions()
+		}},
 		{"traffic", func() { s.checkTraffic("b-1", "a-2", "a-1") }},
 		{"graceful restart", func() {
 			s.requireNoPacketLoss("a-1", "b-1", func() {
@@ -53,6 +63,7 @@ func TestChartConnectsRoutedSitesWithBGP(t *testing.T) {
 		}},
 		{"switch back to auto", func() {
 			s.upgradeChart(addBGPValues("routing.mode=bgp", "routing.acceptVXLAN=true")...)
+			s.requireRefusal("keep routing.bgp.peers", "routing.mode=auto")
 			s.requireNoPacketLoss("a-1", "b-1", func() {
 				s.upgradeChart(addBGPValues("routing.mode=auto")...)
 				s.upgradeChart()
@@ -92,12 +103,52 @@ func (s *routedSites) switchToBGP() {
 	s.setBGPPassword("test password")
 	s.requireRefusal("first upgrade with routing.bgp.peers", addBGPValues("routing.mode=bgp", "routing.acceptVXLAN=true")...)
 	s.requireNoPacketLoss("a-1", "b-1", func() {
+		s.upgradeChart(bgpValues[:slices.Index(bgpValues, "routing.bgp.peers[1].address=2001:db8:1::1")]...)
+		s.waitForProblem("a-1", "no BGP session carries IPv6")
 		s.upgradeChart(bgpValues...)
 		s.waitForSessions()
 		s.upgradeChart(addBGPValues("routing.mode=bgp", "routing.acceptVXLAN=true")...)
 		s.upgradeChart(addBGPValues("routing.mode=bgp")...)
 	})
 	s.requireTunnelUse(map[string]bool{"a-2": false, "b-1": false})
+}
+
+func (s *routedSites) checkRollbackFromBGP() {
+	const autoRevision, bgpRevision = 1, 5
+	s.requireNoPacketLoss("a-1", "b-1", func() {
+		s.rollBackChart(autoRevision)
+		s.waitForHaltedRollout("skips a step between two routing modes")
+		s.requireConnectivity("a-1", "a-2", "b-1")
+		s.forceHaltedRevision("a-2")
+		s.nodes["a-2"].waitForOutput(tunnelInterface, "ip", "route", "get", s.addresses["b-1"][0])
+		knownbug.ExpectFailure(s.t, "N453", s.pingPod("a-2", "b-1"), "100% packet loss")
+		s.rollBackChart(bgpRevision)
+		s.waitForReadyNodes()
+		s.waitForSessions()
+	})
+	s.control.waitForOutput("", "sh", "-c", "! kubectl get pods --namespace kube-system | grep Terminating")
+}
+
+func (s *routedSites) pingPod(client, server string) error {
+	_, err := s.control.tryCommand("kubectl", "exec", client, "--", "sh", "-c", `ping -c 2 -W 1 "$0" >&2`, s.addresses[server][0])
+	return err
+}
+
+// checkFilterOfOneNode replaces the filter "import none" of the router, and leaves it with "import all".
+func (s *routedSites) checkFilterOfOneNode() {
+	s.editRouterConfig("s/ipv4 { import none;/ipv4 { import where from != 172.16.1.12;/")
+	s.waitForSessions()
+	require.Error(s.t, s.pingPod("b-1", "a-2"))
+	var violation error
+	if _, err := s.nodes["a-1"].tryCommand("ringlet", "check"); err == nil {
+		violation = errors.New("check passes although the router rejects the routes of a-2")
+	}
+	knownbug.ExpectFailure(s.t, "N452", violation, "check passes")
+	s.editRouterConfig("s/ipv4 { import where [^;]*;/ipv4 { import all;/")
+}
+
+func (s *routedSites) editRouterConfig(sedScript string) {
+	s.control.runCommand("sh", "-ec", `sed -i "$0" /etc/bird.conf; birdc -s /run/bird.ctl configure`, sedScript)
 }
 
 func (s *routedSites) checkLostUplink() {

@@ -33,6 +33,20 @@ func TestChartEnforcesNetworkPoliciesAcrossSites(t *testing.T) {
 			s.nodes["a-1"].waitForOutput("", "sh", "-c", `ringlet status >/run/status && ! grep "$0" /run/status`, policyNotice)
 			s.waitForProblem("b-1", "")
 		}},
+		{"rollback", func() {
+			s.rollBackChart(1)
+			s.waitForBlockedPairs()
+			s.waitForReadyNodes()
+			s.upgradeChart("networkPolicy.enabled=true")
+			s.waitForRollout("--namespace", "kube-system", "daemonset/ringlet-network-policy")
+			s.waitForBlockedPairs("a-2>a-1", "a-2>b-1")
+		}},
+		{"restart", func() {
+			// The pods that replace these cannot start, so only the earlier rules can block.
+			s.upgradeChart("networkPolicy.enabled=true", "networkPolicy.extraArgs={--absent-flag}")
+			s.nodes["a-1"].waitForOutput("ringlet-network-policy is not healthy", "ringlet", "status")
+			s.waitForBlockedPairs("a-2>a-1", "a-2>b-1")
+		}},
 		{"disabling", func() {
 			s.upgradeChart()
 			s.waitForRollout("--namespace", "kube-system", "daemonset/ringlet-network-policy")

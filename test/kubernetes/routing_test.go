@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -16,7 +17,10 @@ import (
 	"ringlet/internal/testing/prerequisite"
 )
 
-const tunnelInterface = "ringlet0"
+const (
+	tunnelInterface = "ringlet0"
+	ringletSelector = "app.kubernetes.io/name=ringlet"
+)
 
 // routedSites has the nodes a-1 and a-2 on one network, and b-1 behind a router. Each runs a pod with its own name.
 type routedSites struct {
@@ -42,8 +46,15 @@ func TestChartConnectsRoutedSitesInEachMode(t *testing.T) {
 			s.requireRefusal("routing.acceptVXLAN=true", "routing.mode=direct")
 			s.requireRefusal("routing.vxlanPort is 4789", "routing.mode=vxlan", "routing.vxlanPort=4789")
 		}},
+		{"direct across a router", func() {
+			s.requireNoPacketLoss("a-1", "b-1", func() {
+				s.control.runCommand(s.formatUpgrade("routing.mode=direct", "routing.acceptVXLAN=true")...)
+				s.waitForHaltedRollout("is behind a router")
+			})
+		}},
 		{"direct", func() {
-			s.upgradeChart("routing.mode=direct", "routing.acceptVXLAN=true")
+			s.forceHaltedRevision(s.listNodeNames()...)
+			s.waitForReadyNodes()
 			s.upgradeChart()
 			s.requireTunnelUse(map[string]bool{"a-2": false, "b-1": false})
 			s.waitForProblem("a-1", "is not on a link of this host")
@@ -69,6 +80,35 @@ func (s *routedSites) formatUpgrade(values ...string) []string {
 func (s *routedSites) upgradeChart(values ...string) {
 	s.control.runCommand(s.formatUpgrade(values...)...)
 	s.waitForReadyNodes()
+}
+
+func (s *routedSites) rollBackChart(revision int) {
+	s.control.runCommand("helm", "rollback", "ringlet", strconv.Itoa(revision), "--namespace", "kube-system")
+}
+
+// waitForHaltedRollout waits until the new pod of each node has logged cause.
+func (s *routedSites) waitForHaltedRollout(cause string) {
+	s.t.Helper()
+	for name := range s.nodes {
+		s.control.waitForOutput(cause, "sh", "-c", `kubectl get pods --namespace kube-system --output name --selector "$0" \
+			--field-selector "spec.nodeName=$1" | xargs -n 1 kubectl logs --namespace kube-system | grep "the rollout halts"`,
+			ringletSelector, name)
+	}
+}
+
+// forceHaltedRevision leaves the nodes with no previous pod or revision to compare with, as nodes that join have.
+func (s *routedSites) forceHaltedRevision(nodeNames ...string) {
+	deletePods := func(name string) error {
+		_, err := s.control.tryCommand("kubectl", "--namespace", "kube-system", "delete", "pods", "--now",
+			"--selector", ringletSelector, "--field-selector", "spec.nodeName="+name)
+		return err
+	}
+	s.runOnNodes(nodeNames, func(node *machine) error {
+		firstErr := deletePods(node.name)
+		_, err := node.tryCommand("rm", "/var/lib/ringlet/kubernetes-revision.json")
+		// The replacement may have read that file already.
+		return errors.Join(firstErr, err, deletePods(node.name))
+	})
 }
 
 func (s *routedSites) requireRefusal(expected string, values ...string) {

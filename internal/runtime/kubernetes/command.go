@@ -7,6 +7,7 @@ package kubernetes
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -108,6 +109,16 @@ func NewCommand() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: "fence-hook", Short: "Act as a fence hook that reports the machines in the ConfigMap ringlet-terminated", Args: cobra.NoArgs,
 		RunE: values.withAPIServer(runFenceHook),
+	})
+	root.AddCommand(&cobra.Command{
+		Use: "check-policy-removal", Args: cobra.NoArgs,
+		Short: "Succeed only if the DaemonSet ringlet-network-policy is deleted",
+		RunE: values.withAPIServer(func(ctx context.Context, _ *options, server *kubeapi.Client) error {
+			if !server.IsDaemonSetRemoved(ctx, "ringlet-network-policy") {
+				return errors.New("the DaemonSet ringlet-network-policy may still exist, so its rules stay")
+			}
+			return nil
+		}),
 	})
 	return root
 }

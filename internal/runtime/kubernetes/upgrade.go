@@ -64,6 +64,9 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 	if err := a.pod.CheckKeys(ctx, a.keys.keys, running); err != nil {
 		return err
 	}
+	if err := a.pod.CheckRouting(ctx, a.options.formatEnvironment(a.settings), running); err != nil {
+		return err
+	}
 	config := a.options.getNetworkConfig()
 	if err := config.CheckRuntimeSupport(a.settings.Runtime); err != nil {
 		return err

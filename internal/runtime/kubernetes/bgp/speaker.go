@@ -14,7 +14,6 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/bird"
@@ -45,6 +44,8 @@ type Speaker struct {
 
 	facts                  nodeFacts
 	labelTime, gatewayTime time.Time
+	// dependencyTime is when the daemon last answered that it needs BGP. Any other answer makes it zero.
+	dependencyTime time.Time
 	// appliedConfig is the configuration with which BIRD runs.
 	appliedConfig string
 }
@@ -58,6 +59,11 @@ func (s *Speaker) getConfigPath() string { return filepath.Join(s.PrivateDirecto
 
 // Run returns nil after ctx has ended. After an error the kubelet restarts the container, and the routes stay.
 func (s *Speaker) Run(ctx context.Context) error {
+	lock, err := s.takeOverLock(ctx)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	arguments := []string{"-f", "-c", s.getConfigPath(), "-s", s.getSocketPath()}
 	if nodefs.HasMarker(s.getFactsPath()) {
 		arguments = append(arguments, "-R") // BIRD recovers from a graceful restart.
@@ -82,7 +88,7 @@ func (s *Speaker) Run(ctx context.Context) error {
 		case <-process.Exited:
 			return errors.Join(errors.New("BIRD has exited"), process.Err)
 		case <-ctx.Done():
-			return s.withdrawIfRemoved(context.WithoutCancel(ctx), process)
+			return s.withdrawIfRemoved(context.WithoutCancel(ctx), process, lock)
 		case <-time.After(supervisor.CheckInterval):
 		}
 		sessions, err := bird.ListSessions(s.getSocketPath())
@@ -97,12 +103,32 @@ func (s *Speaker) Run(ctx context.Context) error {
 	}
 }
 
+// takeOverLock ends the BIRD of a pod that has outlived its DaemonSet.
+func (s *Speaker) takeOverLock(ctx context.Context) (*supervisor.Lock, error) {
+	directory := filepath.Join(s.RuntimeDirectory, "bgp")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := supervisor.OpenLock(directory)
+	if err != nil {
+		return nil, err
+	}
+	return lock, lock.TakeOver(ctx, supervisor.LivenessTimeout)
+}
+
 // withdrawIfRemoved removes BIRD's routes if no pod will follow this one. They would otherwise stay in the kernel.
-func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Process) error {
-	_, err := s.Server.CountSelectedNodes(ctx, "ringlet-bgp")
-	// Helm removes the DaemonSet together with its ServiceAccount.
-	if !apierrors.IsNotFound(err) && !kubeapi.IsNotPermitted(err) {
+// Kubernetes deletes the pods of all nodes at once, so it first waits until the daemon no longer needs those routes.
+func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Process, lock *supervisor.Lock) error {
+	if !s.Server.IsDaemonSetRemoved(ctx, "ringlet-bgp") {
 		return nil
+	}
+	for time.Since(s.dependencyTime) < supervisor.LivenessTimeout {
+		if lock.IsRequested() || process.HasExited() {
+			return nil
+		}
+		s.LogWarning(errors.New("this pod is deleted, but runs BIRD while the node's routing.mode is bgp"))
+		supervisor.SleepFor(ctx, time.Second)
+		s.queryDaemon(ctx)
 	}
 	process.Stop()
 	return os.RemoveAll(s.getFactsPath())
@@ -142,9 +168,7 @@ func (s *Speaker) writeConfig(ctx context.Context) (string, error) {
 
 // updateFacts keeps each fact whose source does not answer, so that BGP needs neither the API server nor the daemon.
 func (s *Speaker) updateFacts(ctx context.Context) (err error) {
-	if status, _ := supervisor.GetStatus(ctx, s.DaemonClient); status.ClusterID != "" {
-		s.facts.Blocks = append([]netip.Prefix{status.CIDR}, status.AddedCIDRs...)
-	}
+	s.queryDaemon(ctx)
 	if time.Since(s.labelTime) > labelInterval && s.Server.GetRetryDelay() == 0 {
 		var self corev1.Node
 		s.labelTime = time.Now()
@@ -158,4 +182,16 @@ func (s *Speaker) updateFacts(ctx context.Context) (err error) {
 		err = errors.Join(err, listErr)
 	}
 	return err
+}
+
+func (s *Speaker) queryDaemon(ctx context.Context) {
+	status, _ := supervisor.GetStatus(ctx, s.DaemonClient) // It is zero if no daemon answers.
+	if status.ClusterID != "" {
+		s.facts.Blocks = append([]netip.Prefix{status.CIDR}, status.AddedCIDRs...)
+	}
+	if status.NeedsBGP {
+		s.dependencyTime = time.Now()
+	} else if status.State != "" {
+		s.dependencyTime = time.Time{}
+	}
 }

@@ -53,9 +53,27 @@ func (c *Client) ListEndpoints(
 
 // CountSelectedNodes returns the number of nodes that should run a pod of a DaemonSet, or 0 while that is unknown.
 func (c *Client) CountSelectedNodes(ctx context.Context, daemonSetName string) (int, error) {
-	request := c.core.Get().AbsPath("/apis/apps/v1").Namespace(c.namespace).Resource("daemonsets").Name(daemonSetName)
-	installed, err := sendRequest[appsv1.DaemonSet](ctx, c, request)
+	installed, err := c.getDaemonSet(ctx, daemonSetName)
 	return int(installed.Status.DesiredNumberScheduled), err
+}
+
+// HasUpdatedHalfOfNodes reports whether at least half of a DaemonSet's nodes run only its current revision.
+func (c *Client) HasUpdatedHalfOfNodes(ctx context.Context, daemonSetName string) (bool, error) {
+	installed, err := c.getDaemonSet(ctx, daemonSetName)
+	status := installed.Status
+	return err == nil && status.ObservedGeneration == installed.Generation &&
+		2*status.UpdatedNumberScheduled >= status.DesiredNumberScheduled, err
+}
+
+// IsDaemonSetRemoved is for the pods of a DaemonSet, whose ServiceAccount Helm removes together with it.
+func (c *Client) IsDaemonSetRemoved(ctx context.Context, name string) bool {
+	_, err := c.getDaemonSet(ctx, name)
+	return apierrors.IsNotFound(err) || IsNotPermitted(err)
+}
+
+func (c *Client) getDaemonSet(ctx context.Context, name string) (appsv1.DaemonSet, error) {
+	request := c.core.Get().AbsPath("/apis/apps/v1").Namespace(c.namespace).Resource("daemonsets").Name(name)
+	return sendRequest[appsv1.DaemonSet](ctx, c, request)
 }
 
 // ListServiceCIDRs returns the ranges of the Services' addresses. Before Kubernetes 1.33 the

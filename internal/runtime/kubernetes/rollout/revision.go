@@ -23,13 +23,16 @@ type Revision struct {
 }
 
 // GetClusterID returns the --cluster-id of that pod's daemon.
-func (r Revision) GetClusterID() (clusterID string) {
-	for _, variable := range r.Variables {
-		if value, isFound := strings.CutPrefix(variable, "RINGLET_CLUSTER_ID="); isFound {
-			clusterID = value
+func (r Revision) GetClusterID() string { return findVariable(r.Variables, "RINGLET_CLUSTER_ID") }
+
+// findVariable returns the last value of name, which is the one that a process gets.
+func findVariable(variables []string, name string) (lastValue string) {
+	for _, variable := range variables {
+		if value, isFound := strings.CutPrefix(variable, name+"="); isFound {
+			lastValue = value
 		}
 	}
-	return clusterID
+	return lastValue
 }
 
 // FormatEnvironment returns the environment of this process, with the settings of that pod's daemon.

@@ -9,5 +9,15 @@ for cidr in $SERVICE_CIDRS; do
 	*) set -- "--service-cluster-ip-range=$cidr" "$@" ;;
 	esac
 done
-exec kube-router --run-firewall=true --run-router=false --run-service-proxy=false --enable-cni=false \
-	"--enable-ipv6=$has_ipv6" "--hostname-override=$NODE_NAME" "$@"
+kube-router --run-firewall=true --run-router=false --run-service-proxy=false --enable-cni=false \
+	"--enable-ipv6=$has_ipv6" "--hostname-override=$NODE_NAME" "$@" &
+router_pid=$!
+# No cleanup pod follows a rollback or an uninstallation. network-policy-rules.sh defines delete_rules.
+stop_router() {
+	kill "$router_pid" || true
+	wait "$router_pid" || true
+	if /tools/ringlet-kubernetes check-policy-removal; then delete_rules; fi
+	exit 0
+}
+trap stop_router TERM
+wait "$router_pid"

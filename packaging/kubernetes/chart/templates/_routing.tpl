@@ -33,6 +33,9 @@
     {{- fail (printf "leaving routing.mode %s would cut off the nodes that the rollout has reached; set routing.acceptVXLAN=true until it has finished" $previous) }}
   {{- end }}
 {{- end }}
+{{- if and (eq $previous "own") $installed.RINGLET_BGP_SOCKET (has $mode (list "auto" "vxlan" "all")) (not ($routing.bgp).peers) }}
+  {{- fail "the nodes that the rollout has yet to reach need BGP; keep routing.bgp.peers until they have left routing.mode bgp" }}
+{{- end }}
 {{- $port := $routing.vxlanPort | default 6790 | int | toString }}
 {{- if and (has $previous $tunnelModes) (has $mode $tunnelModes) (ne $port ($installed.RINGLET_VXLAN_PORT | default $port)) }}
   {{- fail (printf "routing.vxlanPort is %s, but the nodes send to port %s, and all need the same; it can change only in a mode without VXLAN" $port $installed.RINGLET_VXLAN_PORT) }}

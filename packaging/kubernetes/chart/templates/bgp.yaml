@@ -31,6 +31,8 @@ spec:
     spec:
       serviceAccountName: ringlet-bgp
       {{- include "ringlet.nodePodSpec" . | nindent 6 }}
+      # After its DaemonSet is deleted, a pod runs on while the node's daemon needs it. Otherwise it stops at once.
+      terminationGracePeriodSeconds: 2592000
       containers:
         - name: bird
           image: {{ include "ringlet.bgpImage" . | quote }}

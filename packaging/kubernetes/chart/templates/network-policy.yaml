@@ -1,6 +1,7 @@
 {{- /*
 kube-router leaves its rules when it stops, so that a restart opens nothing. They would then block whichever pods get those
 addresses. So the upgrade that disables it runs pods that delete the rules instead, and the next upgrade removes those pods.
+If the DaemonSet is deleted instead, as by a rollback, each pod deletes the rules when it stops.
 */ -}}
 {{- $policy := .Values.networkPolicy | default dict }}
 {{- $installed := lookup "apps/v1" "DaemonSet" .Release.Namespace "ringlet-network-policy" }}
@@ -38,15 +39,26 @@ spec:
     spec:
       serviceAccountName: ringlet-network-policy
       {{- include "ringlet.nodePodSpec" . | nindent 6 }}
+      {{- if $policy.enabled }}
+      initContainers:
+        - name: tools
+          image: {{ include "ringlet.image" . | quote }}
+          imagePullPolicy: IfNotPresent
+          command: [cp, /bin/ringlet-kubernetes, /tools]
+          resources: {{ toJson ($policy.resources | default dict) }}
+          volumeMounts:
+            - {name: tools, mountPath: /tools}
+      {{- end }}
       containers:
         - name: kube-router
           image: {{ $policy.image | default "docker.io/cloudnativelabs/kube-router:v2.10.0" | quote }}
           imagePullPolicy: IfNotPresent
-          command: [sh, -ec, {{ .Files.Get (printf "files/network-policy-%s.sh" $task) | quote }}, sh]
+          command: [sh, -ec, {{ print (.Files.Get "files/network-policy-rules.sh") (.Files.Get (printf "files/network-policy-%s.sh" $task)) | quote }}, sh]
           args: {{ toJson ($policy.extraArgs | default list) }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: NODE_ADDRESSES, valueFrom: {fieldRef: {fieldPath: status.podIPs}}}
+            - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
             - {name: SERVICE_CIDRS, value: {{ join " " $serviceCIDRs | quote }}}
             {{- with .Values.apiServer }}
             {{- $url := urlParse . }}
@@ -69,7 +81,9 @@ spec:
           {{- end }}
           volumeMounts:
             - {name: xtables-lock, mountPath: /run/xtables.lock}
+            - {name: tools, mountPath: /tools, readOnly: true}
       volumes:
+        - {name: tools, emptyDir: {}}
         - {name: xtables-lock, hostPath: {path: /run/xtables.lock, type: FileOrCreate}}
 ---
 apiVersion: v1
@@ -83,6 +97,7 @@ rules:
   - {apiGroups: [""], resources: [namespaces, nodes, pods, services], verbs: [get, list, watch]}
   - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [get, list, watch]}
   - {apiGroups: [networking.k8s.io], resources: [networkpolicies], verbs: [get, list, watch]}
+  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet-network-policy], verbs: [get]}
 ---
 {{ include "ringlet.binding" (dict "kind" "ClusterRole" "account" "ringlet-network-policy" "namespace" .Release.Namespace) }}
 {{- end }}
