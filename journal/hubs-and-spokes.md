@@ -64,4 +64,3 @@ A waiting host has no member tables, so it cannot know the hubs. Always redirect
 - Split reports and messages for other kinds still cost more with each site, and an outage of all depots floods six reports for each.
 - A unicast between two spokes fails while the relay cannot reach the target, even if the sender could.
 - Donors and voters in a hub dial a depot's hosts directly, at about 5 kB a handshake. Sending those messages through the uplink would avoid that.
-- `overlay` is still one package. `link` embeds the state of the tree, the pushes and the pulls, and the tests read all of it. To split it, first give gossip its own state per link ID, then move the link table with the handshake, and then the topology, which needs only those two.

@@ -42,3 +42,30 @@ A draft gave those three one `StallDetector` type. It added 36 lines and removed
 | Orders and claims | Their timeouts follow the measured round trip. |
 
 **Wrong guess.** As with [the other restructurings](shipped-lines.md), the estimate took mechanisms for copies. The saving was 20 lines.
+
+## The overlay's packages
+
+**Problem.** `overlay` was one package of 6,560 shipped lines. Its link type embedded five structs of the gossip, and any component could read any field of another.
+
+| Package | Job | Imports | Lines |
+|---|---|---|---|
+| `link` | The link table, handshakes, and the types that all share | `expiring` | 1,827 |
+| `topology` | Which gossip links to dial; seeds | `link` | 1,888 |
+| `gossip` | Tree, pushes, waves, pulls and epochs | `link`, `ringdiff` | 2,093 |
+| `router` | Messages, direct and standing links | All of the above but `ringdiff` | 754 |
+| `expiring` | A bounded cache | | 70 |
+| `overlay` | Connects them, and forwards calls | The first four | 383 |
+
+The total rose by 455 lines, to 7,015: constructors, forwarding methods, imports and the comments of exported names. The gain is that the compiler now enforces those imports, and hides the state of the tree, the pulls and the walks.
+
+Three cycles had to go:
+
+- **Links held the gossip's state.** `gossip` now keeps it in a map by link ID, with a slice of its neighbors for the loops. The table asks for the deadlines of queries through `link.Events`. An opaque field on the link would have saved a map lookup for each frame, but `link` would still have owned that state.
+- **The handshake called the seeds and the router.** It has `link.SeedPolicy` and `messaging.Network` instead.
+- **Methods of the link table and the host followed walks.** They moved to `topology`.
+
+A program on `go/types` then moved the files, and exported exactly the names that another package uses.
+
+**No behavior changed.** The traces of 100 campaign seeds are identical. So is a checksum of all 4.3 million frames that the overlay's fleet tests send, with each frame's link, barrier and virtual time. The 24 mutations that patch these packages or name their tests are still detected. `BenchmarkLearnedRecord` (**simulated** fleet, real time) allocates the same. Its median of ten runs is 876 ns a record, and was 910 ns; the machine was busy, and single runs ranged from 674 to 1,141 ns.
+
+**What remains.** The tests that run whole overlays stay in the top package. They alone need 51 of the 240 newly exported names: mostly limits and frame bodies, and the six methods of `gossip/inspect.go`. The tests of single pulls moved to `gossip`, where a replica and one link replace their fleet of two hosts.

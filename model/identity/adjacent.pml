@@ -1,6 +1,6 @@
 /*
  * Whether a witness that a rebooted host awaits is one of its keepers: ListKeepers and ListAdjacentNodes of
- * internal/protocol/overlay, and hasNewestCount of internal/protocol/verification. keepers.pml assumes that it is.
+ * internal/protocol/overlay/topology, and hasNewestCount of internal/protocol/verification. keepers.pml assumes that it is.
  * The host's site has 0 to 3 other members. It may have any other neighbor, and after the boot it dials every peer.
  */
 

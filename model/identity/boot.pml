@@ -1,7 +1,7 @@
 /*
  * Two machines that boot from the disk or from an image of one identity, with one
  * address and one peer: internal/protocol/verification and
- * internal/protocol/overlay/incarnation.go. Machine 0 is the original. A file in
+ * internal/protocol/overlay/link/incarnation.go. Machine 0 is the original. A file in
  * ../configurations sets these parameters:
  *
  *   MAY_CLONE               1: machine 1 may boot from the image while the original runs.

@@ -1,6 +1,6 @@
 /*
  * A reinstalled seed and `ringlet init`: internal/protocol/bootstrap and
- * internal/protocol/overlay/seedwatch.go. Cluster 1 exists, on one seed and one
+ * internal/protocol/overlay/topology/seedwatch.go. Cluster 1 exists, on one seed and one
  * other member. A file in ../configurations sets these parameters:
  *
  *   HAS_CLUSTER_ID  1: the reinstalled seed is configured with --cluster-id.

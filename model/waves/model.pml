@@ -1,5 +1,5 @@
 /*
- * Waves and checkpoints: internal/core/replica/history.go, and waves.go and catchup.go of internal/protocol/overlay.
+ * Waves and checkpoints: internal/core/replica/history.go, and waves.go and catchup.go of internal/protocol/overlay/gossip.
  * Host n is the parent of host n + 1, but each may start waves, as during a split. Each may pull from its parent.
  * A ring is a set of addresses with one record each, and a wave's ID is its ring. Rings only grow, so an
  * index of a host's history is modeled as its ring at that index. Each host has only its newest checkpoint.

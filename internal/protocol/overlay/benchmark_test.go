@@ -62,7 +62,7 @@ type arrivalLog struct{ first, last map[uint32]time.Duration }
 func (f *fleet) trackArrivals() *arrivalLog {
 	arrivals := &arrivalLog{map[uint32]time.Duration{}, map[uint32]time.Duration{}}
 	for _, current := range f.hosts {
-		current.state.Subscribe(func(change replica.Change) {
+		current.State.Subscribe(func(change replica.Change) {
 			for _, record := range change.Changed {
 				if change.Source == replica.Local {
 					arrivals.first[record.Version.Counter] = f.scheduler.Now()
@@ -214,7 +214,7 @@ func BenchmarkLearnedRecord(b *testing.B) {
 	const grantsPerSecond = 2000
 	f := startCluster(b, 1, fleetCIDR, 150, 100, 50)
 	for _, current := range f.hosts {
-		*current.environment.Log = *env.NewLog(discardingLog{})
+		*current.Environment.Log = *env.NewLog(discardingLog{})
 	}
 	f.fragmentRing(30_000)
 	for b.Loop() {

@@ -105,11 +105,11 @@ func TestRebootedHostPullsARecordOfItsOtherProcess(t *testing.T) {
 	f.runFor(settleTime)
 	f.partitionHosts([]*host{holder})
 	f.runFor(settleTime)
-	require.NoError(t, holder.state.WriteRecords(ring.Records{hidden}))
+	require.NoError(t, holder.State.WriteRecords(ring.Records{hidden}))
 	rebooted.SetBoot(messaging.Boot{IsUnverified: true})
 	rebooted.Subscribe(messaging.Observer{Connected: func(messaging.Peer) {
 		witnessCount++
-		assert.True(t, rebooted.state.Ring().Lookup(hidden.First) == hidden.Register)
+		assert.True(t, rebooted.State.Ring().Lookup(hidden.First) == hidden.Register)
 	}})
 	f.healNetwork()
 	f.runFor(settleTime)
@@ -121,7 +121,7 @@ func TestRingOfAnUpgradedClusterIsNotFetchedAgain(t *testing.T) {
 	f := startClusterAt(t, replica.Version4, 1, fleetCIDR, 4)
 	f.writeRecords(f.hosts[3], 8192)
 	f.runFor(settleTime)
-	require.NoError(t, f.hosts[0].state.RaiseVersion(replica.Version5))
+	require.NoError(t, f.hosts[0].State.RaiseVersion(replica.Version5))
 	f.runFor(settleTime)
 	f.partitionHosts(f.hosts[:1])
 	f.runFor(settleTime)

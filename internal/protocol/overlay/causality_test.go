@@ -15,6 +15,8 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/gossip"
+	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/testing/simulator/checkpoints"
 )
 
@@ -22,7 +24,7 @@ import (
 type replicaSnapshot struct {
 	cluster replica.ClusterID
 	flags   replica.Flags
-	epochs  epochNumbers
+	epochs  link.EpochNumbers
 	records ring.Records
 }
 
@@ -39,8 +41,8 @@ type causalityRun struct {
 }
 
 func (r *causalityRun) captureSnapshot(sender *host) int {
-	records := slices.Collect(sender.state.Ring().Ranges(sender.state.Ring().Span()))
-	r.snapshots = append(r.snapshots, replicaSnapshot{sender.getCluster(), sender.state.Flags(), sender.listEpochNumbers(), records})
+	records := slices.Collect(sender.State.Ring().Ranges(sender.State.Ring().Span()))
+	r.snapshots = append(r.snapshots, replicaSnapshot{sender.GetCluster(), sender.State.Flags(), sender.ListEpochNumbers(), records})
 	return len(r.snapshots) - 1
 }
 
@@ -50,14 +52,14 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 	if version := expected.flags.Version(); delivered.kind.NeedsOnlyEpochs() {
 		expected.flags, expected.records = version.Flags(), nil
 	}
-	if (expected.cluster != 0 && receiver.getCluster() == 0) || expected.flags&^receiver.state.Flags() != 0 || !receiver.hasEpochs(expected.epochs) {
+	if (expected.cluster != 0 && receiver.GetCluster() == 0) || expected.flags&^receiver.State.Flags() != 0 || !receiver.HasEpochs(expected.epochs) {
 		r.t.Fatalf("%s handled message %d without the sender's genesis, flags or epochs", receiver.peer.Name, delivered.value)
 	}
-	if missing := receiver.state.Ring().Clone().Merge(expected.records...).Changed; len(missing) > 0 {
+	if missing := receiver.State.Ring().Clone().Merge(expected.records...).Changed; len(missing) > 0 {
 		r.t.Fatalf("%s handled message %d without %d of the sender's records", receiver.peer.Name, delivered.value, len(missing))
 	}
 	if r.random.IntN(4) == 0 {
-		if receiver.getCluster() != 0 {
+		if receiver.GetCluster() != 0 {
 			r.writeRecords(receiver, 1)
 		}
 		receiver.Send(delivered.from, causalKind, r.captureSnapshot(receiver))
@@ -66,24 +68,24 @@ func (r *causalityRun) checkDelivery(receiver *host, delivered delivery) {
 
 // recordWave gives the oracle the ring of a wave that root has just started.
 func (r *causalityRun) recordWave(root *host) {
-	if head := root.waves.head; root.tree.parent == nil && !r.recordedWaves[head] {
+	if head := root.gossip.GetHeadID(); root.gossip.GetParent() == nil && !r.recordedWaves[head] {
 		r.recordedWaves[head] = true
-		r.oracle.RecordRing(root.state)
+		r.oracle.RecordRing(root.State)
 	}
 }
 
 // checkCheckpoints checks one host, because each check copies two rings.
 func (r *causalityRun) checkCheckpoints(step int) {
 	checked := r.hosts[step%len(r.hosts)]
-	require.NoError(r.t, r.oracle.CheckReplica(checked.state), checked.peer.Name)
+	require.NoError(r.t, r.oracle.CheckReplica(checked.State), checked.peer.Name)
 }
 
 func (r *causalityRun) updateReplica(author *host) {
 	switch choice := r.random.IntN(100); {
 	case choice < 1:
-		r.writeRecords(author, maxPushRecordCount+1)
+		r.writeRecords(author, gossip.MaxPushRecordCount+1)
 	case choice < 5:
-		require.NoError(r.t, author.state.SetFlags(1<<r.random.IntN(9), replica.Local))
+		require.NoError(r.t, author.State.SetFlags(1<<r.random.IntN(9), replica.Local))
 	case choice < 30:
 		domain := author.getID().Domain
 		next := buildEpoch(r.newestEpochs[domain], author)
@@ -129,9 +131,9 @@ func (r *causalityRun) injectFault(target *host) {
 	case 4:
 		target.machine.ExtraDelay = time.Duration(r.random.Int64N(int64(50 * time.Millisecond)))
 	case 5:
-		for _, l := range target.links.listAll() {
+		for _, l := range target.links.ListAll() {
 			if r.random.IntN(2) == 0 {
-				target.links.cancelLink(l)
+				target.links.CancelLink(l)
 			}
 		}
 	default:
@@ -143,19 +145,19 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 	r := &causalityRun{fleet: startClusterAt(t, replica.Version4, randomSeed, smallCIDR, 10, 4), newestEpochs: map[hostid.Domain]*epoch.Epoch{}}
 	r.recordedWaves = map[replica.WaveID]bool{}
 	r.handleMessage, r.finishEvent = r.checkDelivery, r.recordWave
-	for _, first := range r.hosts[0].state.Epochs() {
+	for _, first := range r.hosts[0].State.Epochs() {
 		r.newestEpochs[first.Domain] = first
 	}
 	raiseIndex := r.random.IntN(300)
 	for index := range 500 {
 		if first := r.hosts[0]; index >= raiseIndex && !first.loop.IsPaused() {
-			require.NoError(t, first.state.RaiseVersion(replica.Version5))
+			require.NoError(t, first.State.RaiseVersion(replica.Version5))
 		}
 		switch actor, choice := r.pickHost(), r.random.IntN(100); {
 		case actor.loop.IsPaused():
 		case choice < 10:
 			r.injectFault(actor)
-		case choice < 55 && actor.getCluster() != 0:
+		case choice < 55 && actor.GetCluster() != 0:
 			r.updateReplica(actor)
 			fallthrough
 		default:
@@ -169,8 +171,8 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 	require.True(t, r.isConverged())
 	assert.Zero(t, r.counters["overlay.frames_rejected"]+r.counters["overlay.hop_limits_reached"])
 	for _, current := range r.hosts {
-		assert.Zero(t, current.queues.byteCount, "queued messages have leaked")
-		assert.Empty(t, current.pulls.waiting)
+		assert.Zero(t, current.queues.ByteCount, "queued messages have leaked")
+		assert.Zero(t, current.gossip.CountWaitingPulls())
 	}
 	return r
 }

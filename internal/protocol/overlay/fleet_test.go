@@ -218,21 +218,21 @@ func (f *fleet) foundCluster(cluster replica.ClusterID, founders []*host, holder
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
 		first := buildEpoch(nil, bySite[site]...)
 		for _, holder := range holders {
-			require.NoError(f.t, holder.state.StoreGenesis(&replica.Genesis{Cluster: cluster, Block: holder.block}, replica.Local))
-			require.NoError(f.t, holder.state.RaiseVersion(f.version))
+			require.NoError(f.t, holder.State.StoreGenesis(&replica.Genesis{Cluster: cluster, Block: holder.block}, replica.Local))
+			require.NoError(f.t, holder.State.RaiseVersion(f.version))
 			f.storeEpoch(holder, first)
 		}
 	}
 }
 
 func (f *fleet) storeEpoch(author *host, next *epoch.Epoch) {
-	require.NoError(f.t, author.state.StoreEpoch(next, replica.Local))
-	author.environment.Log.RaiseBarrier()
+	require.NoError(f.t, author.State.StoreEpoch(next, replica.Local))
+	author.Environment.Log.RaiseBarrier()
 }
 
 // admitHosts makes author decide an epoch with new rows for hosts of one site.
 func (f *fleet) admitHosts(author *host, added ...*host) {
-	f.storeEpoch(author, buildEpoch(author.state.Epoch(added[0].getID().Domain), added...))
+	f.storeEpoch(author, buildEpoch(author.State.Epoch(added[0].getID().Domain), added...))
 }
 
 func (f *fleet) pickHost() *host { return f.hosts[f.random.IntN(len(f.hosts))] }
@@ -250,12 +250,12 @@ func (f *fleet) generateRecords(author *host, count int) (records ring.Records) 
 			},
 		})
 	}
-	author.state.NumberRecords(records)
+	author.State.NumberRecords(records)
 	return records
 }
 
 func (f *fleet) writeRecords(author *host, count int) {
-	require.NoError(f.t, author.state.WriteRecords(f.generateRecords(author, count)))
+	require.NoError(f.t, author.State.WriteRecords(f.generateRecords(author, count)))
 }
 
 // countPulls returns the number of pulls so far that needed a query.
@@ -323,8 +323,8 @@ func (f *fleet) isConverged() bool {
 	running := f.listRunning()
 	first := running[0]
 	return !slices.ContainsFunc(running, func(other *host) bool {
-		return other.state.Ring().Digest() != first.state.Ring().Digest() || other.getCluster() != first.getCluster() ||
-			other.state.Flags() != first.state.Flags() || !maps.Equal(other.listEpochNumbers(), first.listEpochNumbers())
+		return other.State.Ring().Digest() != first.State.Ring().Digest() || other.GetCluster() != first.GetCluster() ||
+			other.State.Flags() != first.State.Flags() || !maps.Equal(other.ListEpochNumbers(), first.ListEpochNumbers())
 	})
 }
 
@@ -411,6 +411,6 @@ func (f *fleet) shuffleHosts() []*host {
 // findNonNeighbor returns a host to which origin has no gossip link.
 func (f *fleet) findNonNeighbor(origin *host) *host {
 	return f.hosts[slices.IndexFunc(f.hosts, func(other *host) bool {
-		return other != origin && origin.links.findGossipLink(other.peer.Node) == nil
+		return other != origin && origin.links.FindGossipLink(other.peer.Node) == nil
 	})]
 }

@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/router"
 )
 
 func TestFloodsOverBudgetPostponeOnlyTheirScopeAndOnlyBriefly(t *testing.T) {
@@ -24,7 +25,7 @@ func TestFloodsOverBudgetPostponeOnlyTheirScopeAndOnlyBriefly(t *testing.T) {
 	floodSite(299)
 	assert.Positive(t, sameSite.DrawFloodDelay())
 	assert.Zero(t, otherSite.DrawFloodDelay())
-	f.runFor(maxFloodBacklog)
+	f.runFor(router.MaxFloodBacklog)
 	assert.Zero(t, sameSite.DrawFloodDelay())
 }
 
@@ -44,6 +45,6 @@ func TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood(t *testing.T) {
 	assert.False(t, observer.CanFloodClaim())
 	assert.Greater(t, receivedCount, 100)
 	assert.Greater(t, int(f.counters["overlay.claims_dropped"]), 100*len(f.hosts), "each host relays about 120 of the 299")
-	f.runFor(maxClaimBacklog)
+	f.runFor(router.MaxClaimBacklog)
 	assert.True(t, observer.CanFloodClaim())
 }

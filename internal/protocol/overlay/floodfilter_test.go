@@ -7,12 +7,15 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/expiring"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/router"
 )
 
 func TestDelayedCopyOfFloodIsNotRoutedAgain(t *testing.T) {
 	delays := map[string]func(*fleet){
 		"by many floods": func(f *fleet) {
-			for range 3 * cacheCapacity {
+			for range 3 * expiring.Capacity {
 				f.hosts[0].Broadcast(messaging.Fleet, causalKind, 0)
 			}
 		},
@@ -23,10 +26,10 @@ func TestDelayedCopyOfFloodIsNotRoutedAgain(t *testing.T) {
 			f := startCluster(t, 1, smallCIDR, 3)
 			origin, relay := f.hosts[0], f.hosts[1]
 			origin.Broadcast(messaging.Fleet, causalKind, 0)
-			delayed := &message{Origin: origin.peer.Node, Sequence: origin.router.sequence, Scope: messaging.Fleet, Kind: causalKind, Payload: []byte{0}}
+			delayed := &link.Message{Origin: origin.peer.Node, Sequence: origin.router.Sequence, Scope: messaging.Fleet, Kind: causalKind, Payload: []byte{0}}
 			delayCopy(f)
 			f.takeReceivers()
-			relay.router.routeMessage(relay.links.findGossipLink(f.hosts[2].peer.Node), delayed)
+			relay.router.RouteMessage(relay.links.FindGossipLink(f.hosts[2].peer.Node), delayed)
 			assert.Empty(t, f.takeReceivers())
 		})
 	}
@@ -35,14 +38,14 @@ func TestDelayedCopyOfFloodIsNotRoutedAgain(t *testing.T) {
 func TestOvertakenFloodIsRoutedOnce(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 2)
 	origin, receiver := f.hosts[0], f.hosts[1]
-	origin.router.sequence++
-	overtaken := &message{Origin: origin.peer.Node, Sequence: origin.router.sequence, Scope: messaging.Fleet, Kind: causalKind, Payload: []byte{0}}
-	for range floodWindowSize - 1 {
+	origin.router.Sequence++
+	overtaken := &link.Message{Origin: origin.peer.Node, Sequence: origin.router.Sequence, Scope: messaging.Fleet, Kind: causalKind, Payload: []byte{0}}
+	for range router.FloodWindowSize - 1 {
 		origin.Broadcast(messaging.Fleet, causalKind, 0)
 	}
 	f.takeReceivers()
 	for range 2 {
-		receiver.router.routeMessage(receiver.links.findGossipLink(origin.peer.Node), overtaken)
+		receiver.router.RouteMessage(receiver.links.FindGossipLink(origin.peer.Node), overtaken)
 	}
 	assert.Equal(t, []int{1}, f.takeReceivers())
 }

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/topology"
 )
 
 const fleetCIDR = "10.32.0.0/12"
@@ -22,7 +23,7 @@ func (f *fleet) writeDisjointRecords(author *host, count int) {
 		first := uint32(index) * (f.block.Size() / uint32(count))
 		records[index].Span = block.NewSpan(first, first+1+uint32(index%8))
 	}
-	require.NoError(f.t, author.state.WriteRecords(records))
+	require.NoError(f.t, author.State.WriteRecords(records))
 }
 
 func TestJoinerFetchesStateOnce(t *testing.T) {
@@ -37,7 +38,7 @@ func checkJoinerFetchesStateOnce(t *testing.T, randomSeed uint64) {
 	f.writeDisjointRecords(f.hosts[5], 20_000)
 	f.runFor(settleTime)
 	assert.True(t, f.isConverged())
-	assert.EqualValues(t, (int(f.hosts[5].tree.position.Depth)+9)*20_000, f.counters["overlay.records_pushed"],
+	assert.EqualValues(t, (int(f.hosts[5].gossip.GetDepth())+9)*20_000, f.counters["overlay.records_pushed"],
 		"a large change must rise to the root once, and reach each host once")
 	assert.Zero(t, f.countPulls())
 
@@ -50,12 +51,12 @@ func checkJoinerFetchesStateOnce(t *testing.T, randomSeed uint64) {
 	}})
 	join := f.measureTraffic(func() { f.runFor(settleTime) })
 	ringBytes := countEncodedBytes(joiner)
-	assert.GreaterOrEqual(t, connectedCount, seedLinkCount)
+	assert.GreaterOrEqual(t, connectedCount, topology.SeedLinkCount)
 	assert.InEpsilon(t, ringBytes, int(join.Bytes), 0.1)
 }
 
 func countEncodedBytes(holder *host) int {
-	var records ring.Records = slices.Collect(holder.state.Ring().Ranges(holder.state.Ring().Span()))
+	var records ring.Records = slices.Collect(holder.State.Ring().Ranges(holder.State.Ring().Span()))
 	return len(records.Encode())
 }
 
@@ -126,11 +127,11 @@ func TestTakeoverReachesOtherSitesAtOnceUnderLoad(t *testing.T) {
 	f := startCluster(t, 1, fleetCIDR, 30, 20, 10)
 	for _, author := range []*host{f.hosts[0], f.hosts[35], f.hosts[55]} {
 		f.runGrants(500, 3*time.Second)
-		next := buildEpoch(author.state.Epoch(author.getID().Domain), author)
+		next := buildEpoch(author.State.Epoch(author.getID().Domain), author)
 		next.Records = f.generateRecords(author, 1)
 		f.storeEpoch(author, next)
 		f.runUntil(300*time.Millisecond, "every host has the takeover", func() bool {
-			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return !current.hasEpoch(next.Domain, next.Number) })
+			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return !current.HasEpoch(next.Domain, next.Number) })
 		})
 	}
 }
@@ -171,9 +172,9 @@ func TestCausalMessageIncludesTheBacklogOfPartialWaves(t *testing.T) {
 	for index, sender := range f.hosts {
 		f.writeRecords(f.hosts[(index+5)%len(f.hosts)], 3000)
 		f.runFor(400 * time.Millisecond)
-		expected := slices.Collect(sender.state.Ring().Ranges(sender.state.Ring().Span()))
+		expected := slices.Collect(sender.State.Ring().Ranges(sender.State.Ring().Span()))
 		receiver := f.findNonNeighbor(sender)
-		f.handleMessage = func(*host, delivery) { assert.Empty(t, receiver.state.Ring().Clone().Merge(expected...).Changed) }
+		f.handleMessage = func(*host, delivery) { assert.Empty(t, receiver.State.Ring().Clone().Merge(expected...).Changed) }
 		deliveryCount := len(receiver.deliveries)
 		sender.Send(receiver.peer.Node, causalKind, 0)
 		f.runUntil(time.Second, "the delivery", func() bool { return len(receiver.deliveries) > deliveryCount })

@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/link"
 )
 
 const largeDomain hostid.Domain = 1
@@ -38,14 +39,14 @@ func startLargeCluster(t *testing.T, memberCount int) *fleet {
 		records[index].Owner = table.Members[f.random.IntN(len(table.Members))].ID
 		records[index].Author = table.Members[f.random.IntN(len(table.Members))].ID
 	}
-	require.NoError(t, f.hosts[0].state.WriteRecords(records))
+	require.NoError(t, f.hosts[0].State.WriteRecords(records))
 	f.runUntil(time.Minute, "all hosts have the records", f.isConverged)
 	f.runFor(settleTime)
 	return f
 }
 
 func listRanges(holder *host) ring.Records {
-	return slices.Collect(holder.state.Ring().Ranges(holder.state.Ring().Span()))
+	return slices.Collect(holder.State.Ring().Ranges(holder.State.Ring().Span()))
 }
 
 func TestPagesOfALargeFleetReferToItsMemberTables(t *testing.T) {
@@ -54,7 +55,7 @@ func TestPagesOfALargeFleetReferToItsMemberTables(t *testing.T) {
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
 	traffic := f.measureTraffic(func() { f.runUntil(time.Minute, "the joiner has the state", f.isConverged) })
-	tableBytes := len(codec.Encode(joiner.state.Epoch(largeDomain)))
+	tableBytes := len(codec.Encode(joiner.State.Epoch(largeDomain)))
 	assert.Less(t, int(traffic.Bytes)-tableBytes, 14*len(listRanges(joiner)))
 
 	f.writeRecords(joiner, 1)
@@ -69,12 +70,12 @@ func TestSnapshotOfALargeFleetRefersToItsMemberTables(t *testing.T) {
 	t.Parallel()
 	holder := startLargeCluster(t, 8000).hosts[1]
 	restored, byteCount := replica.New(holder.block, nil), 0
-	holder.state.EmitSnapshot(func(kind env.EntryKind, payload []byte) {
+	holder.State.EmitSnapshot(func(kind env.EntryKind, payload []byte) {
 		byteCount += len(payload)
 		require.NoError(t, restored.Restore(kind, payload))
 	})
-	assert.Equal(t, holder.state.Ring().Digest(), restored.Ring().Digest())
-	assert.Less(t, byteCount-len(codec.Encode(holder.state.Epoch(largeDomain))), 14*len(listRanges(holder)))
+	assert.Equal(t, holder.State.Ring().Digest(), restored.Ring().Digest())
+	assert.Less(t, byteCount-len(codec.Encode(holder.State.Epoch(largeDomain))), 14*len(listRanges(holder)))
 }
 
 func TestCatchUpCompletesIfThePeerHasAnotherTableUnderTheSameNumber(t *testing.T) {
@@ -82,7 +83,7 @@ func TestCatchUpCompletesIfThePeerHasAnotherTableUnderTheSameNumber(t *testing.T
 	f := startLargeCluster(t, 8000)
 	joiner := f.addHost("a")
 	f.startHosts(joiner)
-	require.NoError(t, joiner.state.StoreGenesis(f.hosts[0].state.Genesis(), replica.Local))
+	require.NoError(t, joiner.State.StoreGenesis(f.hosts[0].State.Genesis(), replica.Local))
 	f.storeEpoch(joiner, f.drawLargeTable(8000))
 	f.runUntil(time.Minute, "the joiner has the ring", f.isConverged)
 	assert.Zero(t, f.counters["overlay.frames_rejected"])
@@ -102,7 +103,7 @@ func TestNewHostOnAThinLinkAsksOnePeerForTheMemberTables(t *testing.T) {
 type queryFilter struct{ env.DialHandler }
 
 func (f queryFilter) HandleFrame(id env.LinkID, frame []byte) {
-	if frame[0] != frameQuery {
+	if frame[0] != link.FrameQuery {
 		f.DialHandler.HandleFrame(id, frame)
 	}
 }
@@ -115,6 +116,6 @@ func TestNewHostTurnsToAnotherPeerIfTheFirstIgnoresItsQuery(t *testing.T) {
 			overloaded.listener.Handler = queryFilter{overloaded.Overlay}
 		}
 		f.startHosts(f.addHost("b"))
-		f.runUntil(answerTimeout, "the joiner has the state", f.isConverged)
+		f.runUntil(link.AnswerTimeout, "the joiner has the state", f.isConverged)
 	}
 }

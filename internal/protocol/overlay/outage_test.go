@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/testing/simulator/disk"
 	"ringlet/internal/testing/simulator/network"
 )
@@ -26,7 +27,7 @@ func (f *fleet) requireContactAfterEachReinstall(seed *host) {
 	for range 10 {
 		f.eraseHosts(seed)
 		f.startHosts(seed)
-		f.runUntil(initListenDuration, "a member has contacted the seed", func() bool { return seed.CheckFounding() != nil || seed.getCluster() != 0 })
+		f.runUntil(initListenDuration, "a member has contacted the seed", func() bool { return seed.CheckFounding() != nil || seed.GetCluster() != 0 })
 		f.runFor(time.Second)
 		f.killHosts(seed)
 	}
@@ -63,7 +64,7 @@ func TestFewSurvivorsContactASeedThatIsNoMemberWhileInitListens(t *testing.T) {
 func TestSitesReconnectAfterTheirHostsWereReplacedAtTheSameEndpoints(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 4, 4)
-	first := f.hosts[0].state.Epochs()
+	first := f.hosts[0].State.Epochs()
 	f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site })
 	f.killHosts(f.hosts...)
 	for _, current := range f.hosts {
@@ -89,7 +90,7 @@ func TestOtherHostsLinkTheSitesIfOnlyTheGatewaysCannot(t *testing.T) {
 		f := startCluster(t, randomSeed, smallCIDR, 40, 40)
 		original, isGateway := f.listEdges(), map[*network.Machine]bool{}
 		for _, current := range f.hosts {
-			isGateway[current.machine] = len(filterLinks(current.links.gossip, func(l *link) bool { return !l.isInbound && l.peer.Site != current.peer.Site })) > 0
+			isGateway[current.machine] = len(link.Filter(current.links.Gossip, func(l *link.Link) bool { return !l.IsInbound && l.Peer.Site != current.peer.Site })) > 0
 		}
 		f.network.SetFilter(func(from, to *network.Machine) bool {
 			return from.Site != to.Site && (isGateway[from] || isGateway[to])

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/gossip"
+	"ringlet/internal/protocol/overlay/link"
 )
 
 func TestOverloadWithoutAFaultCausesFewPulls(t *testing.T) {
@@ -31,8 +33,8 @@ func TestNewLinksBetweenLoadedHostsFetchNoRecords(t *testing.T) {
 		current.Send(f.findNonNeighbor(current).peer.Node, nonCausalKind, 0)
 	}
 	for _, current := range f.hosts[:10] {
-		for _, l := range filterLinks(current.links.gossip, func(l *link) bool { return l.isLazy }) {
-			current.links.cancelLink(l)
+		for _, l := range link.Filter(current.links.Gossip, current.gossip.IsLazyLink) {
+			current.links.CancelLink(l)
 		}
 	}
 	f.runGrants(500, 5*time.Second)
@@ -45,9 +47,8 @@ func TestStalledWavesStartNoPullsWhileTheRingChanges(t *testing.T) {
 	f := startCluster(t, 1, fleetCIDR, 30)
 	f.runGrants(100, 2*time.Second)
 	clear(f.counters)
-	f.findRoot().waves.pacer.nextAt = f.scheduler.Now() + 3*lazyPullDelay
-	f.findRoot().waves.task.Reschedule(3 * lazyPullDelay)
-	f.runGrants(100, 3*lazyPullDelay)
+	f.findRoot().gossip.PostponeWaves(3 * gossip.LazyPullDelay)
+	f.runGrants(100, 3*gossip.LazyPullDelay)
 	f.runUntil(settleTime, "convergence", f.isConverged)
 	assert.Zero(t, f.countPulls())
 }

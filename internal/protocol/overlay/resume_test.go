@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"ringlet/internal/protocol/overlay/topology"
 )
 
 func TestResumedHostBlamesNoPeerAndDialsOnlyItsSuccessors(t *testing.T) {
@@ -19,7 +21,7 @@ func TestResumedHostBlamesNoPeerAndDialsOnlyItsSuccessors(t *testing.T) {
 	f.healFaults()
 	f.runFor(settleTime)
 	assert.Empty(t, paused.unreachable)
-	assert.LessOrEqual(t, int(paused.machine.Sent.Dials-dialCount), cycleCount)
+	assert.LessOrEqual(t, int(paused.machine.Sent.Dials-dialCount), topology.CycleCount)
 	assert.True(t, isConnected(f.hosts))
 }
 
@@ -34,13 +36,13 @@ func TestResumedHostFetchesEpochsButNoRingWhileStartsWait(t *testing.T) {
 	f.runFor(10 * time.Second)
 	f.healFaults()
 	f.runFor(time.Second)
-	assert.Equal(t, writer.listEpochNumbers(), paused.listEpochNumbers())
-	assert.Zero(t, paused.state.Ring().Digest())
+	assert.Equal(t, writer.ListEpochNumbers(), paused.ListEpochNumbers())
+	assert.Zero(t, paused.State.Ring().Digest())
 
 	f.writeRecords(writer, 1)
 	f.runFor(time.Second)
 	for _, other := range f.hosts {
-		assert.Equal(t, other != paused, other.state.Ring().Digest() == writer.state.Ring().Digest())
+		assert.Equal(t, other != paused, other.State.Ring().Digest() == writer.State.Ring().Digest())
 	}
 	f.runUntil(time.Second, "the deferral ends although starts still wait", f.isConverged)
 }
@@ -56,7 +58,7 @@ func TestResumedHostOnABusyMachinePullsOnlyForAMessage(t *testing.T) {
 	dialCount := paused.machine.Sent.Dials
 	f.healFaults()
 	f.runFor(time.Second)
-	assert.Zero(t, paused.state.Ring().Digest())
+	assert.Zero(t, paused.State.Ring().Digest())
 	assert.Equal(t, dialCount, paused.machine.Sent.Dials)
 	// The pull from a neighbor has already been deferred when its message arrives.
 	neighbor := f.hosts[slices.IndexFunc(f.hosts, func(other *host) bool { return other.peer == paused.Neighbors()[0] })]
@@ -91,15 +93,15 @@ func TestSlowAnswerStartsNoSecondPull(t *testing.T) {
 	f.writeRecords(f.hosts[0], 1000)
 	f.runFor(time.Second)
 	f.startHosts(restarted)
-	restarted.pulls.isDeferred = true
+	restarted.gossip.DeferPulls(true, false)
 	f.runFor(time.Second)
 	for _, current := range f.hosts[:9] {
 		current.disk.SyncLatency = time.Second
 		f.writeRecords(current, 1)
 	}
 	clear(f.counters)
-	restarted.pulls.isDeferred = false
-	restarted.pulls.schedulePulls()
+	restarted.gossip.DeferPulls(false, false)
+	restarted.gossip.SchedulePulls()
 	f.runUntil(settleTime, "convergence", f.isConverged)
 	assert.Less(t, f.computePullRatio(), 1.5)
 }

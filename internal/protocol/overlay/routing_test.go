@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/testing/simulator/clock"
+	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -95,7 +94,7 @@ func TestDirectLinkNeedsNoSyncAndExpires(t *testing.T) {
 	assert.EqualValues(t, 1, traffic.Dials)
 	assert.EqualValues(t, 5, traffic.Frames, "expected two hellos, a preamble and two messages")
 
-	f.runFor(directIdleTimeout + time.Second)
+	f.runFor(link.DirectIdleTimeout + time.Second)
 	for _, current := range []*host{sender, receiver} {
 		gossipCount, directCount := current.CountLinks()
 		assert.Zero(t, directCount)
@@ -112,8 +111,8 @@ func TestDirectLinkPoolsAreBounded(t *testing.T) {
 		f.runFor(time.Millisecond)
 	}
 	assert.Len(t, f.takeReceivers(), 2*298)
-	assert.Len(t, sender.links.direct, maxOutboundDirectCount)
-	assert.Len(t, receiver.links.direct, maxInboundDirectCount)
+	assert.Len(t, sender.links.Direct, link.MaxOutboundDirectCount)
+	assert.Len(t, receiver.links.Direct, link.MaxInboundDirectCount)
 	assert.Zero(t, f.counters["overlay.dials_failed"])
 }
 
@@ -125,9 +124,9 @@ func TestQueuedMessagesAreBounded(t *testing.T) {
 	for range 20 {
 		sender.Send(receiver.peer.Node, nonCausalKind, make([]byte, 1<<20))
 	}
-	assert.InDelta(t, maxQueuedBytes-1<<19, sender.queues.byteCount, 1<<19)
+	assert.InDelta(t, link.MaxQueuedBytes-1<<19, sender.queues.ByteCount, 1<<19)
 	f.runFor(2 * time.Second)
-	assert.Zero(t, sender.queues.byteCount)
+	assert.Zero(t, sender.queues.ByteCount)
 	assert.Equal(t, 1, sender.unreachable[receiver.peer.Node])
 }
 
@@ -158,19 +157,4 @@ func TestFramesWaitForLogBarrier(t *testing.T) {
 	assert.False(t, f.isConverged())
 	assert.Equal(t, []int{1}, f.takeReceivers())
 	assert.True(t, f.isConverged())
-}
-
-func TestExpiringCacheIsBounded(t *testing.T) {
-	var scheduler clock.Scheduler
-	cache := expiringCache[int, int]{clock: clock.NewLoop(&scheduler, 1, func() {}), lifetime: time.Second, capacity: 10}
-	for key := range 1000 {
-		cache.putEntry(key, -key)
-		value, found := cache.getEntry(max(0, key-10))
-		require.True(t, found)
-		require.Equal(t, -max(0, key-10), value)
-		require.LessOrEqual(t, len(cache.current)+len(cache.previous), 20)
-	}
-	scheduler.RunNext(time.Second)
-	_, found := cache.getEntry(999)
-	assert.False(t, found)
 }

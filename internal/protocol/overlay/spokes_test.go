@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/topology"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -49,9 +51,9 @@ func TestEachDepotHasOneLinkToAHubAndIsIdle(t *testing.T) {
 	t.Parallel()
 	f, depotHosts := startDepotCluster(t, []int{100, 60, 50}, slices.Repeat([]int{1, 1, 2, 16}, 25))
 	assert.True(t, isConnected(f.hosts))
-	assert.Len(t, f.listInterSiteEdges(), 3*2*gatewayCount+100)
+	assert.Len(t, f.listInterSiteEdges(), 3*2*topology.GatewayCount+100)
 	for _, current := range depotHosts {
-		assert.LessOrEqual(t, current.machine.CountLinks(), 2*cycleCount+1)
+		assert.LessOrEqual(t, current.machine.CountLinks(), 2*topology.CycleCount+1)
 	}
 	assert.Zero(t, f.measureTraffic(func() { f.runFor(time.Minute) }))
 	assert.Zero(t, f.counters["overlay.dials_failed"])
@@ -126,7 +128,7 @@ func TestHubReportsTheLossOfADepot(t *testing.T) {
 func TestUnicastBetweenDepotsPassesAHub(t *testing.T) {
 	t.Parallel()
 	f, depotHosts := startDepotCluster(t, []int{20, 20}, []int{1, 4, 4})
-	f.runFor(directIdleTimeout)
+	f.runFor(link.DirectIdleTimeout)
 	for _, origin := range depotHosts {
 		for _, target := range depotHosts {
 			target.deliveries = nil
@@ -169,12 +171,12 @@ func TestHostsOfOneSwitchFindEachOtherInALargeSite(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 3000)
 	for _, index := range []int{10, 2000} {
-		assert.LessOrEqual(t, f.measureSearch(f.hosts[index], f.hosts[index+5]), 5*hedgeDelay)
+		assert.LessOrEqual(t, f.measureSearch(f.hosts[index], f.hosts[index+5]), 5*link.HedgeDelay)
 	}
 	clear(f.counters)
 	f.partitionHosts(f.hosts[100:101])
 	f.runFor(3 * settleTime)
-	assert.Less(t, int(f.counters["overlay.sweep_dials"]), maxSweepDialCount+maxScanConcurrency)
+	assert.Less(t, int(f.counters["overlay.sweep_dials"]), topology.MaxSweepDialCount+topology.MaxScanConcurrency)
 }
 
 func TestReconnectedHostForgetsTheFailedDialsOfItsIsolation(t *testing.T) {

@@ -8,13 +8,14 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"ringlet/internal/core/codec"
+	"ringlet/internal/protocol/overlay/link"
 )
 
 func countStateBytes(holder *host) (byteCount int) {
-	for _, newest := range holder.state.Epochs() {
+	for _, newest := range holder.State.Epochs() {
 		byteCount += len(codec.Encode(newest))
 	}
-	return byteCount + 14*holder.state.Ring().CountRanges()
+	return byteCount + 14*holder.State.Ring().CountRanges()
 }
 
 // startJoiners starts 16 hosts in the depot "b".
@@ -30,7 +31,7 @@ func TestJoinersOfADepotFetchAStateThatTakesLongerThanAQuery(t *testing.T) {
 	f := startLargeCluster(t, 16_000)
 	f.startJoiners()
 	duration := f.runUntil(90*time.Second, "the joiners have the state", f.isConverged)
-	assert.Greater(t, duration, answerTimeout)
+	assert.Greater(t, duration, link.AnswerTimeout)
 	assert.Less(t, int(f.network.Path("a", "b").Sent.Bytes), 3*countStateBytes(f.hosts[0])/2)
 }
 
@@ -50,7 +51,7 @@ func TestFoundersOfADepotFetchTheStateOverItsLinkOnce(t *testing.T) {
 func TestJoinersOfADepotGetTheStateWithoutTheHostOfTheirUplink(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 300)
-	endpoint := f.hosts[0].links.selectSpokeRedirect(f.addHost("b").peer)
+	endpoint := f.hosts[0].topology.SelectSpokeRedirect(f.addHost("b").peer)
 	f.killHosts(f.hosts[slices.IndexFunc(f.hosts, func(candidate *host) bool { return candidate.peer.Endpoint == endpoint })])
 	f.startJoiners()
 	f.runUntil(time.Minute, "the joiners have the state", f.isConverged)

@@ -11,6 +11,8 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/router"
 )
 
 func isLinked(from, to *host) bool {
@@ -25,7 +27,7 @@ func TestStandingLinksStayOpenAndCompareNoRings(t *testing.T) {
 	for _, current := range f.hosts {
 		current.KeepLinks([]hostid.Node{hub.peer.Node})
 	}
-	f.runFor(3 * directIdleTimeout)
+	f.runFor(3 * link.DirectIdleTimeout)
 	comparisonCount := f.countPulls()
 	traffic := f.measureTraffic(func() {
 		for _, current := range f.hosts[1:] {
@@ -57,7 +59,7 @@ func TestStandingLinkIsRedialedWithBackoff(t *testing.T) {
 	f.runFor(20 * time.Second)
 	assert.InDelta(t, 25, f.counters["overlay.standing_dials"], 5)
 	f.startHosts(target)
-	f.runFor(2 * maxStandingBackoff)
+	f.runFor(2 * router.MaxStandingBackoff)
 	origin.KeepLinks(nil)
 	f.runFor(time.Second)
 	assert.Equal(t, []bool{true, false, true, false}, slices.Compact(states))
@@ -69,12 +71,12 @@ func TestUnsyncedMessagePassesHungDisk(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 2)
 	sender, receiver := f.hosts[0], f.hosts[1]
 	sender.disk.SyncLatency = time.Hour
-	require.NoError(t, sender.state.SetFlags(replica.ImportComplete, replica.Local))
+	require.NoError(t, sender.State.SetFlags(replica.ImportComplete, replica.Local))
 	sender.Send(receiver.peer.Node, nonCausalKind, 1)
 	sender.SendUnsynced(receiver.peer.Node, nonCausalKind, 2)
 	f.runFor(time.Second)
 	assert.Equal(t, []delivery{{sender.peer.Node, nonCausalKind, 2}}, receiver.deliveries)
-	assert.Zero(t, receiver.state.Flags()&replica.ImportComplete)
+	assert.Zero(t, receiver.State.Flags()&replica.ImportComplete)
 }
 
 func TestUnsyncedMessageReachesAHostWhoseDiskHasFailed(t *testing.T) {
@@ -83,7 +85,7 @@ func TestUnsyncedMessageReachesAHostWhoseDiskHasFailed(t *testing.T) {
 	sender, receiver := f.hosts[0], f.hosts[1]
 	receiver.disk.SyncLatency = 0
 	receiver.disk.SetBroken(true)
-	require.NoError(t, receiver.state.SetFlags(replica.ImportComplete, replica.Local))
+	require.NoError(t, receiver.State.SetFlags(replica.ImportComplete, replica.Local))
 	for value := range 20 {
 		sender.SendUnsynced(receiver.peer.Node, nonCausalKind, value)
 		f.runFor(time.Second)
@@ -98,12 +100,12 @@ func TestStandingLinkClosesBesideALaterGossipLink(t *testing.T) {
 	target := f.findNonNeighbor(origin)
 	origin.KeepLinks([]hostid.Node{target.peer.Node})
 	f.runFor(settleTime)
-	require.Len(t, origin.links.standing, 1)
+	require.Len(t, origin.links.Standing, 1)
 	f.killHosts(slices.DeleteFunc(slices.Clone(f.hosts), func(other *host) bool { return other == origin || other == target })...)
 	for range 300 {
 		f.runFor(50 * time.Millisecond)
 		require.True(t, isLinked(origin, target) && isLinked(target, origin))
 	}
-	assert.Empty(t, origin.links.standing)
-	assert.Empty(t, target.links.standing)
+	assert.Empty(t, origin.links.Standing)
+	assert.Empty(t, target.links.Standing)
 }

@@ -13,6 +13,10 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/gossip"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/router"
+	"ringlet/internal/protocol/overlay/topology"
 	"ringlet/internal/testing/simulator/disk"
 	"ringlet/internal/testing/simulator/network"
 )
@@ -40,12 +44,12 @@ func (f *fleet) listInterSiteEdges() (edges []edge) {
 func TestHealthyFleetHasBoundedDegreeAndIsIdle(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 900, 600, 300)
-	assert.LessOrEqual(t, f.findMaxDegree(), 2*cycleCount+2)
-	assert.Len(t, f.listInterSiteEdges(), 3*2*gatewayCount)
+	assert.LessOrEqual(t, f.findMaxDegree(), 2*topology.CycleCount+2)
+	assert.Len(t, f.listInterSiteEdges(), 3*2*topology.GatewayCount)
 	assert.True(t, isConnected(f.hosts))
 	assert.InDelta(t, 5, measureDepth(f.hosts[:900]), 1)
 
-	f.runFor(answerTimeout)
+	f.runFor(link.AnswerTimeout)
 	stepCount := f.scheduler.StepCount()
 	f.runFor(time.Hour)
 	assert.Equal(t, stepCount, f.scheduler.StepCount(), "an idle fleet must run no timers")
@@ -79,10 +83,10 @@ func TestJoinAndFenceMoveFewLinksAndReportNoFailure(t *testing.T) {
 			removedCount++
 		}
 	}
-	assert.LessOrEqual(t, removedCount, cycleCount)
-	assert.Len(t, joiner.Neighbors(), 2*cycleCount)
+	assert.LessOrEqual(t, removedCount, topology.CycleCount)
+	assert.Len(t, joiner.Neighbors(), 2*topology.CycleCount)
 
-	next := buildEpoch(joiner.state.Epoch(joiner.getID().Domain), joiner)
+	next := buildEpoch(joiner.State.Epoch(joiner.getID().Domain), joiner)
 	next.FindMember(joiner.getID()).State = epoch.Fenced
 	f.storeEpoch(f.hosts[7], next)
 	f.runFor(settleTime)
@@ -125,7 +129,7 @@ func TestLongInterSiteSplitHasBoundedDialRateAndHeals(t *testing.T) {
 	f.runGrants(10, 10*time.Second)
 	const splitSeconds = 1200
 	traffic := f.measureTraffic(func() { f.runFor(splitSeconds * time.Second) })
-	assert.LessOrEqual(t, int(traffic.Dials)/splitSeconds, 2*gatewayCount*(minScanRate+2*priorityRankCount))
+	assert.LessOrEqual(t, int(traffic.Dials)/splitSeconds, 2*topology.GatewayCount*(topology.MinScanRate+2*topology.PriorityRankCount))
 	f.healNetwork()
 	f.runUntil(2*time.Second, "convergence after healing", f.isConverged)
 }
@@ -136,7 +140,7 @@ func TestIsolatedHostScansAtBoundedRate(t *testing.T) {
 	f.partitionHosts(f.hosts[10:11])
 	f.runFor(settleTime)
 	traffic := f.measureTraffic(func() { f.runFor(10 * time.Second) })
-	assert.LessOrEqual(t, int(traffic.Dials)/10, maxScanRate+30)
+	assert.LessOrEqual(t, int(traffic.Dials)/10, topology.MaxScanRate+30)
 }
 
 // measureSearch cuts off two hosts together, lets both send, and heals the cut. It
@@ -158,7 +162,7 @@ func TestTwoIsolatedHostsLinkSoonAfterTheirLinksFail(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 900, 600, 300)
 	for index := range 5 {
-		assert.LessOrEqual(t, f.measureSearch(f.hosts[index], f.hosts[900+index]), 7*hedgeDelay)
+		assert.LessOrEqual(t, f.measureSearch(f.hosts[index], f.hosts[900+index]), 7*link.HedgeDelay)
 	}
 }
 
@@ -169,10 +173,10 @@ func TestSweepHasBoundedSocketsAndDials(t *testing.T) {
 	traffic := f.measureTraffic(func() {
 		for range 200 {
 			f.runFor(50 * time.Millisecond)
-			require.LessOrEqual(t, f.hosts[10].machine.CountLinks(), maxScanConcurrency+maxGossipLinkCount)
+			require.LessOrEqual(t, f.hosts[10].machine.CountLinks(), topology.MaxScanConcurrency+link.MaxGossipLinkCount)
 		}
 	})
-	assert.LessOrEqual(t, int(traffic.Dials), len(f.hosts)+10*maxScanRate)
+	assert.LessOrEqual(t, int(traffic.Dials), len(f.hosts)+10*topology.MaxScanRate)
 }
 
 // An overload makes every link and handshake time out, although all machines accept connections.
@@ -188,7 +192,7 @@ func TestHandshakeTimeoutsDoNotMultiplyDials(t *testing.T) {
 		for range 1000 {
 			running.Send(f.pickHost().peer.Node, nonCausalKind, 0)
 			f.runFor(100 * time.Millisecond)
-			require.Less(t, running.machine.CountLinks(), 2*maxSlowHandshakeCount)
+			require.Less(t, running.machine.CountLinks(), 2*router.MaxSlowHandshakeCount)
 		}
 	})
 	assert.Less(t, int(traffic.Dials), 400, "expected under 4 dials a second")
@@ -216,7 +220,7 @@ func TestFailedGatewaysAreReplaced(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 60, 60)
 	for range 3 {
 		edges := f.listInterSiteEdges()
-		require.Len(t, edges, 2*gatewayCount)
+		require.Len(t, edges, 2*topology.GatewayCount)
 		for _, current := range f.listRunning() {
 			if slices.ContainsFunc(edges, func(e edge) bool { return e.low == current.peer || e.high == current.peer }) {
 				f.killHosts(current)
@@ -253,7 +257,7 @@ func TestFewHostsReportAnUnreachableMember(t *testing.T) {
 					assert.Zero(t, f.countReporters(current))
 				}
 			}
-			assert.Equal(t, cycleCount, f.countReporters(target))
+			assert.Equal(t, topology.CycleCount, f.countReporters(target))
 		})
 	}
 }
@@ -263,12 +267,12 @@ func TestSuspendedMemberIsDialed(t *testing.T) {
 	f := startCluster(t, 1, smallCIDR, 100)
 	suspended := f.hosts[50]
 	f.killHosts(suspended)
-	next := buildEpoch(f.hosts[0].state.Epochs()[0], suspended)
+	next := buildEpoch(f.hosts[0].State.Epochs()[0], suspended)
 	next.FindMember(suspended.getID()).State = epoch.Suspended
 	f.storeEpoch(f.hosts[0], next)
 	f.runFor(time.Hour)
 	f.startHosts(suspended)
-	f.runUntil(1100*time.Millisecond, "its predecessors have dialed", func() bool { return len(suspended.Neighbors()) == 2*cycleCount })
+	f.runUntil(1100*time.Millisecond, "its predecessors have dialed", func() bool { return len(suspended.Neighbors()) == 2*topology.CycleCount })
 }
 
 func TestMembersRestartWithoutSeeds(t *testing.T) {
@@ -323,7 +327,7 @@ func TestAllHostsChangeEndpoints(t *testing.T) {
 	f.admitHosts(f.hosts[80], f.hosts[60:]...)
 	f.runFor(settleTime)
 	assert.True(t, f.isConverged())
-	assert.Len(t, f.listInterSiteEdges(), 2*gatewayCount)
+	assert.Len(t, f.listInterSiteEdges(), 2*topology.GatewayCount)
 }
 
 func TestWaitingHostsFormBoundedOverlay(t *testing.T) {
@@ -335,7 +339,7 @@ func TestWaitingHostsFormBoundedOverlay(t *testing.T) {
 	f.startHosts(f.hosts[:3]...)
 	f.runUntil(3*time.Second, "the waiting hosts are connected", func() bool { return isConnected(f.hosts) })
 	f.runFor(settleTime)
-	assert.LessOrEqual(t, f.findMaxDegree(), maxInboundJoinerCount+seedLinkCount)
+	assert.LessOrEqual(t, f.findMaxDegree(), link.MaxInboundJoinerCount+topology.SeedLinkCount)
 	assert.Empty(t, f.hosts[9].ListProblems())
 
 	f.killHosts(f.hosts[1:500]...)
@@ -353,13 +357,13 @@ func TestRecheckOfAnIntactSeedPathKeepsEveryLink(t *testing.T) {
 	f := newFleet(t, 1, smallCIDR, 600)
 	f.startHosts(f.hosts...)
 	f.runFor(settleTime)
-	var links []*link
+	var links []*link.Link
 	for _, current := range f.hosts {
-		links = append(links, current.links.gossip...)
+		links = append(links, current.links.Gossip...)
 	}
-	f.runFor(10 * seedRecheckInterval)
+	f.runFor(10 * topology.SeedRecheckInterval)
 	assert.Greater(t, int(f.counters["overlay.seed_paths_rechecked"]), len(f.hosts))
-	assert.Zero(t, len(filterLinks(links, func(l *link) bool { return l.isClosed })))
+	assert.Zero(t, len(link.Filter(links, func(l *link.Link) bool { return l.IsClosed })))
 }
 
 func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
@@ -371,14 +375,14 @@ func TestGenesisSpreadsToWaitingHosts(t *testing.T) {
 	for _, current := range f.hosts {
 		current.Subscribe(messaging.Observer{Synchronized: func(messaging.Peer) {
 			synchronized[current] = true
-			assert.Len(t, current.state.Epochs(), 3)
+			assert.Len(t, current.State.Epochs(), 3)
 		}})
 	}
 	f.foundCluster(1, f.hosts, f.hosts[200])
 	f.writeRecords(f.hosts[200], 100)
 	f.runUntil(3*time.Second, "all founders have the first state", f.isConverged)
 	f.runFor(settleTime)
-	assert.LessOrEqual(t, f.findMaxDegree(), 2*cycleCount+2)
+	assert.LessOrEqual(t, f.findMaxDegree(), 2*topology.CycleCount+2)
 	assert.Len(t, synchronized, len(f.hosts))
 	assert.Zero(t, f.counters["overlay.dials_failed"]+f.counters["overlay.frames_rejected"])
 }
@@ -392,7 +396,7 @@ func TestJoinersKeepLinksBounded(t *testing.T) {
 	}
 	f.runUntil(3*time.Second, "all joiners have the state", f.isConverged)
 	f.runFor(settleTime)
-	assert.LessOrEqual(t, f.findMaxDegree(), 2*maxInboundJoinerCount+seedLinkCount)
+	assert.LessOrEqual(t, f.findMaxDegree(), 2*link.MaxInboundJoinerCount+topology.SeedLinkCount)
 	traffic := f.measureTraffic(func() { f.runFor(10 * time.Second) })
 	assert.Less(t, int(traffic.Dials), 500*5, "a joiner must not scan the members")
 }
@@ -443,7 +447,7 @@ func TestJoinersDoNotScanTheMembersThatTheyHaveReplaced(t *testing.T) {
 	assert.True(t, f.isConverged())
 }
 
-// Until its state is confirmed, each host needs a link to every site. On busy machines, handshakes outlast hedgeDelay.
+// Until its state is confirmed, each host needs a link to every site. On busy machines, handshakes outlast link.HedgeDelay.
 func TestRebootOfTheFleetOverloadsNoHost(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 300, 200, 100)
@@ -455,7 +459,7 @@ func TestRebootOfTheFleetOverloadsNoHost(t *testing.T) {
 			current.SetBoot(messaging.Boot{IsUnverified: true})
 		}
 		f.pauseHosts(batch...)
-		f.runFor(2 * hedgeDelay)
+		f.runFor(2 * link.HedgeDelay)
 		f.healFaults()
 	}
 	f.runFor(settleTime)
@@ -480,12 +484,12 @@ func TestHealOpensOneLinkPerGatewayAtFirst(t *testing.T) {
 	f.runFor(3 * interSiteDelay)
 	dialedCount := 0
 	for _, current := range f.hosts {
-		dialedCount += len(filterLinks(current.links.gossip, func(l *link) bool {
-			return !l.isInbound && l.purpose == purposeMember && l.peer.Site != current.peer.Site
+		dialedCount += len(link.Filter(current.links.Gossip, func(l *link.Link) bool {
+			return !l.IsInbound && l.Purpose == link.PurposeMember && l.Peer.Site != current.peer.Site
 		}))
 	}
 	assert.Positive(t, dialedCount)
-	assert.LessOrEqual(t, dialedCount, 2*gatewayCount)
+	assert.LessOrEqual(t, dialedCount, 2*topology.GatewayCount)
 }
 
 func TestLinksOfUnconfirmedHostsToOtherSitesPushOnlyIfGatewaysNeedThem(t *testing.T) {
@@ -501,16 +505,16 @@ func TestLinksOfUnconfirmedHostsToOtherSitesPushOnlyIfGatewaysNeedThem(t *testin
 		clear(f.counters)
 		for _, author := range []*host{f.hosts[0], f.hosts[siteSize]} {
 			f.writeRecords(author, 1)
-			f.runUntil(lazySummaryInterval/2, "convergence by pushes", f.isConverged)
+			f.runUntil(gossip.LazySummaryInterval/2, "convergence by pushes", f.isConverged)
 		}
-		assert.LessOrEqual(t, int(f.counters["overlay.records_pushed"])/2, len(f.hosts)+4*gatewayCount)
+		assert.LessOrEqual(t, int(f.counters["overlay.records_pushed"])/2, len(f.hosts)+4*topology.GatewayCount)
 
 		isolated := f.hosts[1]
 		f.network.SetFilter(func(from, to *network.Machine) bool { return from == isolated.machine && to.Site == "a" })
 		f.runFor(2 * settleTime)
 		for _, author := range []*host{isolated, f.hosts[siteSize]} {
 			f.writeRecords(author, 1)
-			f.runUntil(lazySummaryInterval, "pushes to and from the isolated host", f.isConverged)
+			f.runUntil(gossip.LazySummaryInterval, "pushes to and from the isolated host", f.isConverged)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/gossip"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/router"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -34,15 +37,15 @@ func (f *fleet) measureCopies() float64 {
 }
 
 func (f *fleet) countAncestors(descendant *host) int {
-	if descendant.tree.parent == nil {
+	if descendant.gossip.GetParent() == nil {
 		return 0
 	}
-	index := slices.IndexFunc(f.hosts, func(other *host) bool { return other.peer.Node == descendant.tree.parent.peer.Node })
+	index := slices.IndexFunc(f.hosts, func(other *host) bool { return other.peer.Node == descendant.gossip.GetParent().Peer.Node })
 	return 1 + f.countAncestors(f.hosts[index])
 }
 
 func (f *fleet) findRoot() *host {
-	return f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.isRunning && current.tree.parent == nil })]
+	return f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.isRunning && current.gossip.GetParent() == nil })]
 }
 
 func TestEachRecordReachesEachHostAboutOnce(t *testing.T) {
@@ -72,10 +75,10 @@ func TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail(t *testing.T) {
 		paused := append(f.shuffleHosts()[:10], f.findRoot())
 		f.pauseHosts(paused...)
 		f.hosts = slices.DeleteFunc(f.hosts, func(current *host) bool { return current.loop.IsPaused() })
-		f.handleMessage = func(receiver *host, _ delivery) { assert.NotZero(t, receiver.state.Ring().Digest()) }
+		f.handleMessage = func(receiver *host, _ delivery) { assert.NotZero(t, receiver.State.Ring().Digest()) }
 		f.writeRecords(f.hosts[0], 1)
 		f.hosts[0].Broadcast(messaging.Site, causalKind, 0)
-		f.runUntil(10*lazyFloodDelay, "a causal flood passes the paused hosts", func() bool {
+		f.runUntil(10*gossip.LazyFloodDelay, "a causal flood passes the paused hosts", func() bool {
 			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return len(current.deliveries) == 0 })
 		})
 		f.runGrants(100, time.Second)
@@ -133,8 +136,8 @@ func TestSlowHandshakesShrinkTheBudgets(t *testing.T) {
 	dialCount, floodDelay := countDials(0)
 	assert.Greater(t, int(dialCount), 390)
 	assert.Zero(t, floodDelay)
-	dialCount, floodDelay = countDials(slowHandshakeTime / 2)
-	assert.LessOrEqual(t, int(dialCount), maxDialCredit+20*dialCreditRate)
+	dialCount, floodDelay = countDials(link.SlowHandshakeTime / 2)
+	assert.LessOrEqual(t, int(dialCount), router.MaxDialCredit+20*router.DialCreditRate)
 	assert.Positive(t, floodDelay)
 }
 
@@ -168,11 +171,11 @@ func TestLazyLinkPushesWhileItsEndsStayInDifferentTrees(t *testing.T) {
 	root := f.findRoot()
 	children := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current == root })
 	resuming, orphan := children[0], children[1]
-	require.True(t, orphan.links.findGossipLink(resuming.peer.Node).isLazy)
-	resuming.resumeEnd = env.DistantFuture
-	resuming.tree.scheduleUpdate()
+	require.True(t, orphan.gossip.IsLazyLink(orphan.links.FindGossipLink(resuming.peer.Node)))
+	resuming.ResumeEnd = env.DistantFuture
+	resuming.gossip.ScheduleTreeUpdate()
 	f.network.SetFilter(func(from, to *network.Machine) bool { return from != resuming.machine && to != resuming.machine })
-	f.runFor(detectionTime + graftDelay + time.Second)
+	f.runFor(detectionTime + gossip.GraftDelay + time.Second)
 	require.Positive(t, f.counters["overlay.links_grafted"])
 	for _, author := range f.hosts {
 		f.writeRecords(author, 1)
@@ -186,7 +189,7 @@ func TestTreeEntersEachSpokeOnceAndHasItsRootInAHub(t *testing.T) {
 		f := startCluster(t, randomSeed, fleetCIDR, slices.Concat([]int{30, 20}, slices.Repeat([]int{5}, 20))...)
 		entryCounts := map[string]int{}
 		for _, current := range f.hosts {
-			if parent := current.tree.parent; parent == nil || parent.peer.Site != current.peer.Site {
+			if parent := current.gossip.GetParent(); parent == nil || parent.Peer.Site != current.peer.Site {
 				entryCounts[current.peer.Site]++
 			}
 		}
@@ -202,20 +205,20 @@ func TestBusyHostsKeepWorkingParentsUntilTheyHaveSettled(t *testing.T) {
 	f := startCluster(t, 1, fleetCIDR, 300)
 	sumDepths := func() (sum int) {
 		for _, current := range f.hosts {
-			sum += int(current.tree.position.Depth)
+			sum += int(current.gossip.GetDepth())
 		}
 		return sum
 	}
-	restarted := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.tree.position.Depth != 1 })[1:]
+	restarted := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.gossip.GetDepth() != 1 })[1:]
 	f.runGrants(50, time.Second)
 	f.killHosts(restarted...)
 	f.startHosts(restarted...)
 	f.runGrants(50, settleTime)
 	unsettledSum := sumDepths()
 	clear(f.counters)
-	f.runGrants(50, settleDuration-settleTime-time.Second)
+	f.runGrants(50, gossip.SettleDuration-settleTime-time.Second)
 	assert.Zero(t, f.counters["overlay.parents_changed"])
-	f.runGrants(50, 2*settleDuration)
+	f.runGrants(50, 2*gossip.SettleDuration)
 	assert.Less(t, sumDepths(), unsettledSum)
 }
 

@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/link"
 )
 
 // newerValue marks the messages that need replica.Version5.
@@ -34,19 +35,19 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			f.runFor(settleTime)
 			f.startHosts(f.addHost("b"))
 			for _, current := range f.hosts {
-				current.state.Subscribe(func(change replica.Change) {
-					require.False(t, len(change.Changed) > 0 && current.state.Version() < replica.Version5, "%s merged a record before the raise", current.peer.Name)
+				current.State.Subscribe(func(change replica.Change) {
+					require.False(t, len(change.Changed) > 0 && current.State.Version() < replica.Version5, "%s merged a record before the raise", current.peer.Name)
 				})
 			}
 			f.handleMessage = func(receiver *host, delivered delivery) {
-				require.False(t, delivered.value == newerValue && receiver.state.Version() < replica.Version5, "%s handled a message before the raise", receiver.peer.Name)
+				require.False(t, delivered.value == newerValue && receiver.State.Version() < replica.Version5, "%s handled a message before the raise", receiver.peer.Name)
 			}
 			author := f.hosts[0]
 			for _, target := range f.hosts {
 				author.Send(target.peer.Node, nonCausalKind, 0)
 			}
 			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
-			require.NoError(t, author.state.RaiseVersion(replica.Version5))
+			require.NoError(t, author.State.RaiseVersion(replica.Version5))
 			for range 50 {
 				f.writeRecords(author, 1)
 				author.Send(f.pickHost().peer.Node, nonCausalKind, newerValue)
@@ -55,7 +56,7 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 			}
 			f.runFor(2 * settleTime)
 			for _, current := range older {
-				assert.Equal(t, replica.Version4, current.state.Version())
+				assert.Equal(t, replica.Version4, current.State.Version())
 				assert.Contains(t, current.ExplainProblems(), "upgrade it")
 			}
 			f.killHosts(older...)
@@ -67,7 +68,7 @@ func TestRaisePrecedesNewerDataAndNeverReachesOlderDaemons(t *testing.T) {
 func TestFieldOfLaterReleaseGivesEveryHostTheSameEpoch(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, smallCIDR, 10)
-	author, base := f.hosts[0], f.hosts[0].state.Epochs()[0]
+	author, base := f.hosts[0], f.hosts[0].State.Epochs()[0]
 	extended := buildEpoch(base, author)
 	extended.Extensions = codec.Extensions{40: codec.Encode("a later field")}
 	f.storeEpoch(author, extended)
@@ -75,7 +76,7 @@ func TestFieldOfLaterReleaseGivesEveryHostTheSameEpoch(t *testing.T) {
 
 	// A host that does not know the field decides the next epoch, restarts, and serves a joiner.
 	decider := f.hosts[5]
-	next := decider.state.Epochs()[0].ComputeNext(&epoch.PollResult{Checkpoint: decider.state.Ring()})
+	next := decider.State.Epochs()[0].ComputeNext(&epoch.PollResult{Checkpoint: decider.State.Ring()})
 	f.storeEpoch(decider, next)
 	f.runFor(time.Second)
 	f.killHosts(decider)
@@ -87,7 +88,7 @@ func TestFieldOfLaterReleaseGivesEveryHostTheSameEpoch(t *testing.T) {
 		var later struct {
 			Field string `cbor:"40,keyasint"`
 		}
-		encoded := codec.Encode(current.state.Epochs()[0])
+		encoded := codec.Encode(current.State.Epochs()[0])
 		require.NoError(t, codec.Decode(encoded, &later))
 		assert.Equal(t, "a later field", later.Field)
 		assert.Equal(t, codec.Encode(next), encoded)
@@ -110,13 +111,13 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 		f.startHosts(f.addHost("b"))
 		for revision := range uint32(3) {
 			f.runFor(time.Duration(f.random.Int64N(1 << f.random.IntN(30))))
-			plan := *author.state.Plan()
+			plan := *author.State.Plan()
 			added := block.Entry{Base: plan.Size(), Block: parseBlock(t, fmt.Sprintf("10.%d.0.0/24", 100+revision))}
 			plan.Revision, plan.Domain, plan.Entries = revision+1, author.getID().Domain, append(slices.Clone(plan.Entries), added)
-			require.NoError(t, author.state.StorePlan(&plan, replica.Local))
+			require.NoError(t, author.State.StorePlan(&plan, replica.Local))
 			records := f.generateRecords(author, 1)
 			records[0].Span = added.Span()
-			require.NoError(t, author.state.WriteRecords(records))
+			require.NoError(t, author.State.WriteRecords(records))
 			author.Send(f.pickHost().peer.Node, causalKind, 0)
 		}
 		f.runFor(settleTime)
@@ -127,23 +128,23 @@ func TestPlanPrecedesTheRecordsOfItsNewBlock(t *testing.T) {
 
 func TestJoinerStoresAPreambleBeforeTheMessagesThatFollowedIt(t *testing.T) {
 	peer := newScriptedPeerWithoutCluster(t)
-	raised := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version5})
-	peer.writeFrames(encodeHello(t, func(*hello) {}), raised, emptySummary, causalMessage)
+	raised := link.EncodeFrame(link.FramePreamble, link.Preamble{Cluster: 1, Version: replica.Version5})
+	peer.writeFrames(encodeHello(t, func(*link.Hello) {}), raised, emptySummary, causalMessage)
 	require.Zero(t, peer.deliveryCount)
 	// The genesis comes from elsewhere, and the link carries no further frame.
 	peer.storeGenesis(t)
 	peer.runFor(time.Second)
-	require.Equal(t, replica.Version5, peer.overlay.state.Version())
+	require.Equal(t, replica.Version5, peer.overlay.State.Version())
 	require.Equal(t, 1, peer.deliveryCount)
 }
 
 // A peer that runs commit 4c224661 may be at a lower version, and raises its own from this host's preamble.
 func TestJoinerOfAClusterBelowVersion4HasVersion4(t *testing.T) {
 	peer := newScriptedPeerWithoutCluster(t)
-	lower := encodeFrame(framePreamble, preamble{Cluster: 1, Version: replica.Version2})
-	peer.writeFrames(encodeHello(t, func(h *hello) { h.MinVersion = replica.Version2 }), lower, emptySummary)
+	lower := link.EncodeFrame(link.FramePreamble, link.Preamble{Cluster: 1, Version: replica.Version2})
+	peer.writeFrames(encodeHello(t, func(h *link.Hello) { h.MinVersion = replica.Version2 }), lower, emptySummary)
 	peer.storeGenesis(t)
 	peer.runFor(time.Second)
 	require.False(t, peer.isClosed)
-	require.Equal(t, replica.Version4, peer.overlay.state.Version())
+	require.Equal(t, replica.Version4, peer.overlay.State.Version())
 }

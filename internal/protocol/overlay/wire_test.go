@@ -18,6 +18,8 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/gossip"
+	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/protocol/overlay/ringdiff"
 	"ringlet/internal/testing/simulator/clock"
 	"ringlet/internal/testing/simulator/disk"
@@ -46,7 +48,7 @@ func newScriptedPeer(t testing.TB) *scriptedPeer {
 }
 
 func (p *scriptedPeer) storeGenesis(t testing.TB) {
-	require.NoError(t, p.overlay.state.StoreGenesis(&replica.Genesis{Cluster: 1, Block: p.overlay.state.Block()}, replica.Local))
+	require.NoError(t, p.overlay.State.StoreGenesis(&replica.Genesis{Cluster: 1, Block: p.overlay.State.Block()}, replica.Local))
 }
 
 func newScriptedPeerWithoutCluster(t testing.TB) *scriptedPeer {
@@ -84,20 +86,20 @@ func (p *scriptedPeer) writeFrames(frames ...[]byte) {
 
 func (p *scriptedPeer) runFor(duration time.Duration) { runScheduler(&p.scheduler, duration) }
 
-func encodeHello(t testing.TB, modify func(*hello)) []byte {
-	body := hello{
-		MinVersion: replica.MinPeerVersion, MaxVersion: replica.MaxVersion, Purpose: purposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
+func encodeHello(t testing.TB, modify func(*link.Hello)) []byte {
+	body := link.Hello{
+		MinVersion: replica.MinPeerVersion, MaxVersion: replica.MaxVersion, Purpose: link.PurposeMember, Cluster: 1, Block: parseBlock(t, smallCIDR),
 		Peer: messaging.Peer{Node: remoteNode, Name: "remote", Site: "a", Endpoint: "remote:7946", MaxVersion: replica.MaxVersion},
 	}
 	modify(&body)
-	return encodeFrame(frameHello, body)
+	return link.EncodeFrame(link.FrameHello, body)
 }
 
 var (
-	emptySummary  = encodeFrame(frameSummary, summary{Cluster: 1})
-	ringSummary   = encodeFrame(frameSummary, summary{Cluster: 1, Digest: 1})
-	epochSummary  = encodeFrame(frameSummary, summary{Cluster: 1, Epochs: epochNumbers{7: 1}})
-	causalMessage = encodeFrame(frameMessage, message{Origin: remoteNode, Kind: causalKind, Scope: messaging.Site})
+	emptySummary  = link.EncodeFrame(link.FrameSummary, gossip.Summary{Cluster: 1})
+	ringSummary   = link.EncodeFrame(link.FrameSummary, gossip.Summary{Cluster: 1, Digest: 1})
+	epochSummary  = link.EncodeFrame(link.FrameSummary, gossip.Summary{Cluster: 1, Epochs: link.EpochNumbers{7: 1}})
+	causalMessage = link.EncodeFrame(link.FrameMessage, link.Message{Origin: remoteNode, Kind: causalKind, Scope: messaging.Site})
 )
 
 type invalidScript struct {
@@ -106,11 +108,11 @@ type invalidScript struct {
 }
 
 func listInvalidScripts(t testing.TB) []invalidScript {
-	valid := encodeHello(t, func(*hello) {})
+	valid := encodeHello(t, func(*link.Hello) {})
 	genesis := &replica.Genesis{Cluster: 1, Block: parseBlock(t, smallCIDR)}
 	outside := block.NewSpan(0, 1<<20)
 	outsideRecords := ring.Records{{Span: outside}}
-	firstEpoch := epochUpdate{Domain: 7, Number: 1, Body: codec.Encode(epoch.Epoch{Domain: 7, Number: 1})}
+	firstEpoch := gossip.EpochUpdate{Domain: 7, Number: 1, Body: codec.Encode(epoch.Epoch{Domain: 7, Number: 1})}
 	script := func(expectedError string, frames ...[]byte) invalidScript {
 		return invalidScript{expectedError, frames}
 	}
@@ -120,32 +122,32 @@ func listInvalidScripts(t testing.TB) []invalidScript {
 		script("exactly one hello", valid, valid),
 		script("decode", valid[:len(valid)-1]),
 		script("unknown frame type 200", valid, []byte{200}),
-		script("the cluster version is 9", encodeHello(t, func(h *hello) { h.MinVersion, h.MaxVersion = 9, 9 })),
-		script("supports only cluster version 1", encodeHello(t, func(h *hello) { h.Peer.MaxVersion = 0 })),
-		script("supports only cluster version 3", encodeHello(t, func(h *hello) { h.Peer.MaxVersion = replica.Version3 })),
-		script("the preamble has cluster version 9", valid, encodeFrame(framePreamble, preamble{Cluster: 1, Version: 9})),
-		script("cluster 0000000000000002", valid, encodeFrame(framePreamble, preamble{Cluster: 2, Version: replica.Version4})),
-		script("no node ID", encodeHello(t, func(h *hello) { h.Peer.Node = 0 })),
-		script("unknown link purpose", encodeHello(t, func(h *hello) { h.Purpose = 99 })),
-		script("--cidr", encodeHello(t, func(h *hello) { h.Block = block.Block{} })),
-		script("exceeds the limit", encodeHello(t, func(h *hello) { h.Peer.Name = string(make([]byte, maxPeerFieldBytes+1)) })),
+		script("the cluster version is 9", encodeHello(t, func(h *link.Hello) { h.MinVersion, h.MaxVersion = 9, 9 })),
+		script("supports only cluster version 1", encodeHello(t, func(h *link.Hello) { h.Peer.MaxVersion = 0 })),
+		script("supports only cluster version 3", encodeHello(t, func(h *link.Hello) { h.Peer.MaxVersion = replica.Version3 })),
+		script("the preamble has cluster version 9", valid, link.EncodeFrame(link.FramePreamble, link.Preamble{Cluster: 1, Version: 9})),
+		script("cluster 0000000000000002", valid, link.EncodeFrame(link.FramePreamble, link.Preamble{Cluster: 2, Version: replica.Version4})),
+		script("no node ID", encodeHello(t, func(h *link.Hello) { h.Peer.Node = 0 })),
+		script("unknown link purpose", encodeHello(t, func(h *link.Hello) { h.Purpose = 99 })),
+		script("--cidr", encodeHello(t, func(h *link.Hello) { h.Block = block.Block{} })),
+		script("exceeds the limit", encodeHello(t, func(h *link.Hello) { h.Peer.Name = string(make([]byte, link.MaxPeerFieldBytes+1)) })),
 		script("precedes the link's first summary", valid, causalMessage),
-		script("a push precedes", valid, encodeFrame(framePush, push{})),
-		script("no cluster ID", valid, encodeFrame(frameSummary, summary{Digest: 1})),
-		script("cluster 0000000000000002", valid, encodeFrame(frameSummary, summary{Cluster: 2})),
-		script("outside a block", valid, emptySummary, encodeFrame(framePush, push{Update: compact.Encode(outsideRecords, func(hostid.Domain) *epoch.Epoch { return nil })})),
-		script("decode", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{{Domain: 7, Number: 2, IsDelta: true}}})),
-		script("checksum", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{
+		script("a push precedes", valid, link.EncodeFrame(link.FramePush, gossip.Push{})),
+		script("no cluster ID", valid, link.EncodeFrame(link.FrameSummary, gossip.Summary{Digest: 1})),
+		script("cluster 0000000000000002", valid, link.EncodeFrame(link.FrameSummary, gossip.Summary{Cluster: 2})),
+		script("outside a block", valid, emptySummary, link.EncodeFrame(link.FramePush, gossip.Push{Update: compact.Encode(outsideRecords, func(hostid.Domain) *epoch.Epoch { return nil })})),
+		script("decode", valid, emptySummary, link.EncodeFrame(link.FramePush, gossip.Push{Epochs: []gossip.EpochUpdate{{Domain: 7, Number: 2, IsDelta: true}}})),
+		script("checksum", valid, emptySummary, link.EncodeFrame(link.FramePush, gossip.Push{Epochs: []gossip.EpochUpdate{
 			firstEpoch, {Domain: 7, Number: 2, IsDelta: true, Body: codec.Encode(epoch.Delta{Domain: 7, Number: 2})},
 		}})),
-		script("holds another epoch", valid, emptySummary, encodeFrame(framePush, push{Epochs: []epochUpdate{{Domain: 7, Number: 2, Body: firstEpoch.Body}}})),
-		script("outside a block", valid, encodeFrame(frameQuery, query{Ring: []ringdiff.Fingerprint{{Span: outside, Hashes: []uint64{1}}}})),
-		script("without a query", valid, emptySummary, encodeFrame(frameAnswer, answer{})),
-		script("no cluster ID", valid, epochSummary, encodeFrame(frameAnswer, answer{})),
-		script("lacks the epochs", valid, epochSummary, encodeFrame(frameAnswer, answer{Genesis: genesis})),
-		script("outside a block", valid, ringSummary, encodeFrame(frameAnswer, answer{Ring: ringdiff.Answer{Records: outsideRecords}})),
-		script("cannot have 0 targets", valid, emptySummary, encodeFrame(frameMessage, message{Origin: remoteNode})),
-		script("no origin", valid, emptySummary, encodeFrame(frameMessage, message{Scope: messaging.Site})),
+		script("holds another epoch", valid, emptySummary, link.EncodeFrame(link.FramePush, gossip.Push{Epochs: []gossip.EpochUpdate{{Domain: 7, Number: 2, Body: firstEpoch.Body}}})),
+		script("outside a block", valid, link.EncodeFrame(link.FrameQuery, gossip.Query{Ring: []ringdiff.Fingerprint{{Span: outside, Hashes: []uint64{1}}}})),
+		script("without a query", valid, emptySummary, link.EncodeFrame(link.FrameAnswer, gossip.Answer{})),
+		script("no cluster ID", valid, epochSummary, link.EncodeFrame(link.FrameAnswer, gossip.Answer{})),
+		script("lacks the epochs", valid, epochSummary, link.EncodeFrame(link.FrameAnswer, gossip.Answer{Genesis: genesis})),
+		script("outside a block", valid, ringSummary, link.EncodeFrame(link.FrameAnswer, gossip.Answer{Ring: ringdiff.Answer{Records: outsideRecords}})),
+		script("cannot have 0 targets", valid, emptySummary, link.EncodeFrame(link.FrameMessage, link.Message{Origin: remoteNode})),
+		script("no origin", valid, emptySummary, link.EncodeFrame(link.FrameMessage, link.Message{Scope: messaging.Site})),
 	}
 }
 
@@ -156,11 +158,11 @@ func TestInvalidFrameClosesLinkWithReason(t *testing.T) {
 			peer.writeFrames(script.frames...)
 			peer.writeFrames(causalMessage)
 			require.True(t, peer.isClosed)
-			var notice closeNotice
+			var notice link.CloseNotice
 			require.NoError(t, codec.Decode(peer.lastFrame[1:], &notice))
 			assert.Contains(t, notice.Error, script.expectedError)
 			assert.Contains(t, peer.overlay.ExplainProblems(), script.expectedError)
-			assert.Zero(t, peer.overlay.state.Ring().Digest())
+			assert.Zero(t, peer.overlay.State.Ring().Digest())
 			assert.Zero(t, peer.deliveryCount)
 		})
 	}
@@ -168,8 +170,8 @@ func TestInvalidFrameClosesLinkWithReason(t *testing.T) {
 
 func TestLaterReleaseWithOverlappingVersionsIsAccepted(t *testing.T) {
 	peer := newScriptedPeer(t)
-	extendedSummary := encodeFrame(frameSummary, map[int]any{1: 1, 99: "a later field"})
-	peer.writeFrames(encodeHello(t, func(h *hello) { h.MaxVersion = replica.MaxVersion + 1 }), extendedSummary, causalMessage)
+	extendedSummary := link.EncodeFrame(link.FrameSummary, map[int]any{1: 1, 99: "a later field"})
+	peer.writeFrames(encodeHello(t, func(h *link.Hello) { h.MaxVersion = replica.MaxVersion + 1 }), extendedSummary, causalMessage)
 	assert.False(t, peer.isClosed)
 	assert.Equal(t, 1, peer.deliveryCount)
 }
@@ -177,17 +179,17 @@ func TestLaterReleaseWithOverlappingVersionsIsAccepted(t *testing.T) {
 func TestSilentPeerTimesOut(t *testing.T) {
 	for name, frames := range map[string][][]byte{
 		"no hello":  nil,
-		"no answer": {encodeHello(t, func(*hello) {}), ringSummary, causalMessage},
+		"no answer": {encodeHello(t, func(*link.Hello) {}), ringSummary, causalMessage},
 	} {
 		t.Run(name, func(t *testing.T) {
 			peer := newScriptedPeer(t)
 			peer.writeFrames(frames...)
-			peer.runFor(handshakeTimeout - time.Second)
+			peer.runFor(link.HandshakeTimeout - time.Second)
 			require.False(t, peer.isClosed)
-			peer.runFor(answerTimeout)
+			peer.runFor(link.AnswerTimeout)
 			assert.True(t, peer.isClosed)
 			assert.Zero(t, peer.deliveryCount)
-			assert.Zero(t, peer.overlay.queues.byteCount)
+			assert.Zero(t, peer.overlay.queues.ByteCount)
 		})
 	}
 }
@@ -202,13 +204,13 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second, third, fourth []byte) {
 		peer := newScriptedPeer(t)
 		peer.writeFrames(first, second, third, fourth)
-		local := peer.overlay.state.Ring()
+		local := peer.overlay.State.Ring()
 		for record := range local.Ranges(local.Span()) {
 			require.NoError(t, ring.Records{record}.Validate(local.Span().End))
 		}
-		peer.overlay.HandleLinkDown(scriptedLink, errTimeout)
+		peer.overlay.HandleLinkDown(scriptedLink, link.ErrTimeout)
 		peer.runFor(time.Second)
 		assert.Empty(t, peer.overlay.Neighbors())
-		assert.Empty(t, peer.overlay.pulls.waiting)
+		assert.Zero(t, peer.overlay.gossip.CountWaitingPulls())
 	})
 }

@@ -6,7 +6,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/protocol/overlay"
+	"ringlet/internal/protocol/overlay/topology"
 )
 
 // holderCount is the number of hosts that store a segment, its source included while that is a member.
@@ -78,7 +78,7 @@ func (p *placement) getMembers(siteHash uint32) siteMembers {
 }
 
 func newPositionedNode(node hostid.Node) positionedNode {
-	return positionedNode{overlay.ComputeFirstPosition(node), node}
+	return positionedNode{topology.ComputeFirstPosition(node), node}
 }
 
 func comparePositions(first, second positionedNode) int {

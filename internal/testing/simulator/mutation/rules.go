@@ -11,6 +11,10 @@ func removeLivenessRule(name string, edits ...Edit) Mutation {
 	return Mutation{Name: name, AffectsLiveness: true, Edits: edits}
 }
 
+// addHasSummary lets a mutant router describe the replica only before a link's first summary.
+var addHasSummary = Edit{"protocol/overlay/gossip/causal.go", "func (r *Replicator) HasPeerSummary(",
+	"func (r *Replicator) HasSummary(l *link.Link) bool { return r.links.getPeer(l).hasSummary }\nfunc (r *Replicator) HasPeerSummary("}
+
 // Mutations lists every rule removal.
 var Mutations = []Mutation{
 	removeLivenessRule("every-silent-host-blocks",
@@ -46,7 +50,8 @@ var Mutations = []Mutation{
 	removeRule("report-only-current-writes",
 		returnEarly("protocol/membership/voter.go", "isReportable(held storedWrite, polled *epoch.Epoch) bool", "held.Header.Epoch >= polled.Number")),
 	removeRule("accept-without-checkpoint",
-		Edit{"protocol/overlay/routing.go", "if m.needsRing() || ", "if !l.hasSummary || m.needsRing() && m.Kind != messaging.KindProposal || "}),
+		addHasSummary,
+		Edit{"protocol/overlay/router/routing.go", "if m.NeedsRing() || ", "if !r.gossip.HasSummary(l) || m.NeedsRing() && m.Kind != messaging.KindProposal || "}),
 	removeLivenessRule("any-answer-refutes",
 		returnEarly("protocol/membership/notice.go", "canHoldEvidence(newest *epoch.Epoch, id hostid.ID) bool", "newest.HasState(id, epoch.Suspended)")),
 	removeLivenessRule("no-round-for-ranges",
@@ -56,7 +61,7 @@ var Mutations = []Mutation{
 		Edit{"protocol/membership/leave.go", "l.hasEnded(l.identity.ID) && l.canLeave()", "true"}),
 
 	removeRule("send-before-barrier",
-		Edit{"protocol/overlay/link.go", "t.environment.Log.Barrier()", "0"}),
+		Edit{"protocol/overlay/link/table.go", "t.Environment.Log.Barrier()", "0"}),
 	removeRule("grant-without-barrier",
 		Edit{"core/replica/replica.go", "Local, r.log.AppendDurable)", "Local, r.log.Append)"}),
 	removeTestedRule("vote-without-log", Test{"internal/protocol/membership", "TestRestartedVoter"},
@@ -68,9 +73,10 @@ var Mutations = []Mutation{
 	removeRule("reply-before-sync",
 		Edit{"core/allocator/allocate.go", "Sequence: a.lastSequence", "Sequence: 0"}),
 	removeRule("no-causal-flush",
-		Edit{"protocol/overlay/routing.go", "if m.needsRing() || ", "if !l.hasSummary || "}),
+		addHasSummary,
+		Edit{"protocol/overlay/router/routing.go", "if m.NeedsRing() || ", "if !r.gossip.HasSummary(l) || "}),
 	removeRule("no-causal-hold",
-		Edit{"protocol/overlay/routing.go", "m.needsRing() && r.pulls.holdMessage(l, m)", "false"}),
+		Edit{"protocol/overlay/router/routing.go", "m.NeedsRing() && r.gossip.HoldForPull(l, m)", "false"}),
 	removeRule("grant-without-relinquish",
 		returnEarly("protocol/ownership/rules.go", "relinquishSpan(span block.Span) bool", "true")),
 	removeRule("grant-to-suspended-host",

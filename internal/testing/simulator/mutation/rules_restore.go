@@ -37,7 +37,7 @@ var restoreMutations = []Mutation{
 	removeTestedRule("confirm-without-a-keeper", selectVerificationTest("WaitsForASlowKeeper"),
 		Edit{"protocol/verification/witness.go", "if isRelayed && hasAnswer(successors) {", "if isRelayed {"}),
 	removeTestedRule("only-host-of-a-site-awaits-no-keeper", selectVerificationTest("TestImageOfASingleHostSite"),
-		Edit{"protocol/overlay/cycle.go", "successors = o.listGatewayPeers()", ""}),
+		Edit{"protocol/overlay/topology/cycle.go", "successors = t.listGatewayPeers()", ""}),
 	removeTestedRule("confirm-before-a-slow-wave", selectVerificationTest("AlthoughWavesAreSlow"),
 		Edit{"protocol/verification/witness.go", "v.hasBusyWitness && ", "false && "}),
 	removeTestedRule("confirm-before-a-transfer-has-spread", selectVerificationTest("AlthoughNoNeighborGotItsCount"),

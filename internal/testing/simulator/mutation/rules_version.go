@@ -9,5 +9,5 @@ var versionMutations = []Mutation{
 	removeTestedRule("joiner-keeps-a-lower-version", Test{"internal/protocol/overlay", "TestJoinerOfAClusterBelowVersion4"},
 		Edit{"core/replica/genesis.go", "r.flags = MinPeerVersion.Flags()", ""}),
 	removeTestedRule("older-daemon-is-a-peer", Test{"internal/protocol/overlay", "TestInvalidFrameClosesLinkWithReason"},
-		Edit{"protocol/overlay/preamble.go", "maxVersion < replica.MinPeerVersion", "maxVersion < replica.Version2"}),
+		Edit{"protocol/overlay/link/preamble.go", "maxVersion < replica.MinPeerVersion", "maxVersion < replica.Version2"}),
 }

@@ -1,0 +1,53 @@
+package link
+
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/overlay/expiring"
+)
+
+// A short timeout finds a cut soon, but a path with a long round trip looks like one.
+// So some of the redials of a silent endpoint wait longer.
+const (
+	// longDialTimeout exceeds any round trip with which a handshake ends within HandshakeTimeout.
+	longDialTimeout = 2500 * time.Millisecond
+	// longDialPeriod is the number of timeouts in a row after which a long one recurs.
+	longDialPeriod = 4
+	// dialTimeoutLifetime is how long a dial affects the next one to its endpoint.
+	dialTimeoutLifetime = time.Minute
+)
+
+// dialTimeouts is the part of the Table that selects the timeout of each dial.
+type dialTimeouts struct {
+	// timeoutCounts holds the number of dials in a row to an endpoint that have timed out.
+	timeoutCounts expiring.Cache[string, int]
+}
+
+func newDialTimeouts(clock env.Loop) dialTimeouts {
+	return dialTimeouts{expiring.NewCache[string, int](clock, dialTimeoutLifetime)}
+}
+
+func (d *dialTimeouts) selectDialTimeout(endpoint string) time.Duration {
+	if count, _ := d.timeoutCounts.GetEntry(endpoint); count%longDialPeriod == 1 {
+		return longDialTimeout
+	}
+	return env.DialTimeout
+}
+
+// recordDialTimeout runs when a dial has ended in any way.
+func (d *dialTimeouts) recordDialTimeout(dial *Link) {
+	if !dial.IsAccepted && d.timeoutCounts.Clock.Now()-dial.OpenedAt >= env.DialTimeout {
+		count, _ := d.timeoutCounts.GetEntry(dial.endpoint)
+		d.timeoutCounts.PutEntry(dial.endpoint, count+1)
+	}
+}
+
+// recordRoundTrip gives the next dial the long timeout if the accepted dial needed it.
+func (d *dialTimeouts) recordRoundTrip(dial *Link) {
+	if dial.AcceptedAt-dial.OpenedAt >= env.DialTimeout {
+		d.timeoutCounts.PutEntry(dial.endpoint, 1)
+	} else {
+		d.timeoutCounts.RemoveKey(dial.endpoint)
+	}
+}
