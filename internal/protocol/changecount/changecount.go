@@ -73,6 +73,8 @@ type Table struct {
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
 	unrelayed map[hostid.Node]bool
+	// unlogged holds the counts that the current event has raised.
+	unlogged countsByNode
 	// savedSequence is the log entry of the newest count of another host.
 	savedSequence uint64
 
@@ -88,7 +90,7 @@ func New(
 ) *Table {
 	t := &Table{
 		environment: environment, network: network, state: state, local: local, host: host,
-		counts: countsByNode{}, unrelayed: map[hostid.Node]bool{},
+		counts: countsByNode{}, unlogged: countsByNode{}, unrelayed: map[hostid.Node]bool{},
 	}
 	t.ownCount = hoststate.NewPublisher(environment, sendInterval, nil, t.publishOwnCount)
 	t.relayed = hoststate.NewPublisher(environment, sendInterval, nil, t.sendRelayedCounts)
@@ -156,10 +158,11 @@ func (t *Table) sendOwnCount(count uint64, recipients []hostid.Node) {
 	}
 	t.syncedCount = count
 	if t.fleet.isNeeded() {
-		recipients = t.listNeighbors()
 		t.fleet.scheduleOwnCount()
+		t.fleet.sendToNeighbors(countReport{OwnCount: count})
+	} else {
+		t.sendReport(recipients, countReport{OwnCount: count})
 	}
-	t.sendReport(recipients, countReport{OwnCount: count})
 	t.host.HandleChange()
 }
 
@@ -193,6 +196,7 @@ func (t *Table) exchangeCounts(peer messaging.Peer) {
 }
 
 func (t *Table) handleReport(from hostid.Node, message *countReport) error {
+	defer t.logRaisedCounts()
 	if t.raiseCount(from, message.OwnCount) {
 		t.unrelayed[from] = true
 		t.relayIfUnlinked(from)
@@ -218,6 +222,11 @@ func (t *Table) GetCount(node hostid.Node) uint64 {
 
 // RelayCount tells the neighbors that node has synced count changes, unless they have been told.
 func (t *Table) RelayCount(node hostid.Node, count uint64) {
+	t.queueRelay(node, count)
+	t.logRaisedCounts()
+}
+
+func (t *Table) queueRelay(node hostid.Node, count uint64) {
 	if t.mergeRelayed(node, count) {
 		t.relayed.Publish(node, count, batchDelay)
 	}
@@ -234,11 +243,15 @@ func (t *Table) mergeRelayed(node hostid.Node, count uint64) bool {
 
 func (t *Table) relayIfUnlinked(node hostid.Node) {
 	if t.unrelayed[node] && !t.isNeighbor(node) {
-		t.RelayCount(node, t.counts[node])
+		t.queueRelay(node, t.counts[node])
 	}
 }
 
 func (t *Table) sendRelayedCounts(counts countsByNode) {
+	if t.fleet.isNeeded() {
+		t.fleet.sendToNeighbors(countReport{Relayed: counts})
+		return
+	}
 	t.sendReport(t.listNeighbors(), countReport{Relayed: counts})
 	for _, node := range slices.Sorted(maps.Keys(counts)) {
 		t.sendReport(t.listBorrowedVoters(node), countReport{Relayed: countsByNode{node: counts[node]}})
@@ -249,7 +262,7 @@ func (t *Table) sendRelayedCounts(counts countsByNode) {
 // may all belong to other domains, so that only these voters can bring its count to a round.
 func (t *Table) listBorrowedVoters(node hostid.Node) (voters []hostid.Node) {
 	for _, newest := range t.state.Epochs() {
-		if t.fleet.isNeeded() || len(newest.ListNodeMembers(node)) == 0 {
+		if len(newest.ListNodeMembers(node)) == 0 {
 			continue
 		}
 		for _, voter := range newest.Voters {
@@ -261,7 +274,7 @@ func (t *Table) listBorrowedVoters(node hostid.Node) (voters []hostid.Node) {
 	return voters
 }
 
-// raiseCount reports whether count is a new highest count of another host.
+// raiseCount reports whether count is a new highest count of another host. logRaisedCounts must follow.
 func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 	knownCount := t.GetCount(node)
 	if count <= knownCount {
@@ -272,10 +285,18 @@ func (t *Table) raiseCount(node hostid.Node, count uint64) bool {
 		t.host.MarkStale(fmt.Sprintf("a peer knows of %d allocations, releases and transfers of this host, but the log has %d", count, knownCount))
 		return false
 	}
-	t.counts[node] = count
-	t.savedSequence = t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(countsByNode{node: count}))
-	t.syncTask.ScheduleWithin(syncDelay)
+	t.counts[node], t.unlogged[node] = count, count
 	return true
+}
+
+// logRaisedCounts appends one entry for all counts of a report, because each entry slows the daemon's next start.
+func (t *Table) logRaisedCounts() {
+	if len(t.unlogged) == 0 {
+		return
+	}
+	t.savedSequence = t.environment.Log.Appender().Append(EntryPeerCounts, codec.Encode(t.unlogged))
+	t.unlogged = countsByNode{}
+	t.syncTask.ScheduleWithin(syncDelay)
 }
 
 // saveCounts lets the counts outlive a power failure of the fleet. After a failed sync, a snapshot saves them.
@@ -285,10 +306,9 @@ func (t *Table) saveCounts() {
 
 // Restore replays an EntryPeerCounts.
 func (t *Table) Restore(payload []byte) error {
-	var saved countsByNode
-	err := codec.Decode(payload, &saved)
-	maps.Copy(t.counts, saved)
-	return err
+	// Decode adds to an existing map. A CBOR null resets only the local variable.
+	counts := t.counts
+	return codec.Decode(payload, &counts)
 }
 
 // EmitSnapshot emits the counts of the members, and forgets those of other hosts.

@@ -59,7 +59,7 @@ func (r *fleetRelay) requestTable(neighbor hostid.Node) {
 func (r *fleetRelay) forwardReport(from hostid.Node, message *countReport) {
 	t := r.table
 	for node, count := range message.Relayed {
-		t.RelayCount(node, count)
+		t.queueRelay(node, count)
 	}
 	for node, count := range message.Periodic {
 		if t.mergeRelayed(node, count) {
@@ -76,5 +76,21 @@ func (r *fleetRelay) forwardReport(from hostid.Node, message *countReport) {
 }
 
 func (r *fleetRelay) sendPeriodicCounts(counts countsByNode) {
-	r.table.sendReport(r.table.listNeighbors(), countReport{fleetReport: fleetReport{Periodic: counts}})
+	r.sendToNeighbors(countReport{fleetReport: fleetReport{Periodic: counts}})
+}
+
+// sendToNeighbors adds to message the counts that would otherwise follow it in frames of their own.
+func (r *fleetRelay) sendToNeighbors(message countReport) {
+	t := r.table
+	if message.Relayed == nil {
+		message.Relayed = t.relayed.TakeBatch()
+	}
+	if message.Periodic == nil {
+		message.Periodic = r.periodic.TakeBatch()
+	}
+	// A neighbor does not relay a periodic count that is below the sender's OwnCount.
+	if _, hasOwnCount := message.Periodic[t.self]; hasOwnCount {
+		message.Periodic[t.self] = t.syncedCount
+	}
+	t.sendReport(t.listNeighbors(), message)
 }

@@ -15,6 +15,7 @@ type Publisher[Key comparable, Value any] struct {
 
 	loop           env.Loop
 	task           *env.Task
+	interval       time.Duration
 	earliestSendAt time.Duration
 }
 
@@ -23,20 +24,30 @@ type Publisher[Key comparable, Value any] struct {
 func NewPublisher[Key comparable, Value any](
 	loop env.Loop, interval time.Duration, drawDelay func() time.Duration, send func(map[Key]Value),
 ) *Publisher[Key, Value] {
-	p := &Publisher[Key, Value]{Unsent: map[Key]Value{}, loop: loop, earliestSendAt: env.DistantPast}
+	p := &Publisher[Key, Value]{Unsent: map[Key]Value{}, loop: loop, interval: interval, earliestSendAt: env.DistantPast}
 	p.task = env.NewTask(loop, func() {
 		var delay time.Duration
 		if drawDelay != nil {
 			delay = drawDelay()
 		}
-		if batch := p.Unsent; len(batch) > 0 && delay > 0 {
+		if len(p.Unsent) > 0 && delay > 0 {
 			p.task.Reschedule(delay)
-		} else if len(batch) > 0 {
-			p.Unsent, p.earliestSendAt = map[Key]Value{}, loop.Now()+interval
-			send(batch)
+		} else if len(p.Unsent) > 0 {
+			send(p.TakeBatch())
 		}
 	})
 	return p
+}
+
+// TakeBatch returns the unsent values, or nil, for the caller to send now. A batch starts a new interval.
+func (p *Publisher[Key, Value]) TakeBatch() map[Key]Value {
+	batch := p.Unsent
+	if len(batch) == 0 {
+		return nil
+	}
+	p.Unsent, p.earliestSendAt = map[Key]Value{}, p.loop.Now()+p.interval
+	p.task.Cancel()
+	return batch
 }
 
 // Publish sends value within delay, unless the interval or drawDelay postpones it.
