@@ -29,6 +29,8 @@ type firewall struct {
 
 	mutex     sync.Mutex
 	partition topology.Partition
+	// loadedChains is the content of table in the kernel.
+	loadedChains string
 }
 
 // ProbeNftables returns nil if ModeNftables works for this user, by loading a
@@ -57,6 +59,8 @@ func newFirewall(hosts *topology.Topology) (Network, error) {
 	return f, nil
 }
 
+// AttachHost runs nft only for a host that the loaded rules lack. A run for each restart
+// would queue up in a large fleet, and delay the later starts and the next partition.
 func (f *firewall) AttachHost(host topology.Host) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -64,20 +68,27 @@ func (f *firewall) AttachHost(host topology.Host) error {
 	if _, isListed := f.partition.FindGroup(host); !isListed || isMultiMachine {
 		return nil
 	}
-	return f.loadRuleset()
+	if chains := f.formatChains(f.partition); chains != f.loadedChains {
+		return f.loadChains(chains)
+	}
+	return nil
 }
 
 func (f *firewall) SetPartition(partition topology.Partition) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.partition = partition
-	return f.loadRuleset()
+	return f.loadChains(f.formatChains(partition))
 }
 
 func (f *firewall) Close() error { return f.SetPartition(topology.Partition{}) }
 
-func (f *firewall) loadRuleset() error {
-	return runNft(formatRuleset(f.table, f.formatChains(f.partition)), nil)
+func (f *firewall) loadChains(chains string) error {
+	if err := runNft(formatRuleset(f.table, chains), nil); err != nil {
+		return err
+	}
+	f.loadedChains = chains
+	return nil
 }
 
 // formatRuleset returns one transaction that replaces table, or deletes it if chains is empty.
