@@ -53,9 +53,18 @@ type LatencyReport struct {
 	// WithoutFault covers the hosts that no fault hit during the run.
 	WithoutFault  StartStatistics `json:"without_fault"`
 	HostDownCount int             `json:"host_down_count"`
+	// Ordinary and Claims divide the starts into those that accept any address and those that request a specific one.
+	Ordinary StartKindReport `json:"ordinary"`
+	Claims   StartKindReport `json:"claims"`
 	// SyncMilliseconds are the times of the concurrent fdatasync probe.
 	SyncMilliseconds Distribution      `json:"disk_probe_ms"`
 	Timeline         []StartStatistics `json:"timeline"`
+}
+
+// StartKindReport covers one kind of start. Its window and its shares count only that kind.
+type StartKindReport struct {
+	Overall           StartStatistics `json:"overall"`
+	MostStarvedWindow StartStatistics `json:"most_starved_window"`
 }
 
 // startList is sorted by scheduled time.
@@ -146,6 +155,18 @@ func (s startList) findWorstWindow(isCounted func(*request) bool) history.Micros
 	return worstFrom
 }
 
+// summarizeKind covers the starts that request a specific address if isClaim is set, and otherwise the others.
+func (s startList) summarizeKind(isClaim bool) StartKindReport {
+	starts := slices.DeleteFunc(slices.Clone(s), func(start *request) bool { return start.claimed.IsValid() != isClaim })
+	if len(starts) == 0 {
+		return StartKindReport{}
+	}
+	return StartKindReport{
+		Overall:           starts.summarizePeriod(starts[0].scheduled, never),
+		MostStarvedWindow: starts.summarizePeriod(starts.findWorstWindow((*request).isStarved), lateWindow),
+	}
+}
+
 func (r *run) measureLatency() LatencyReport {
 	starts, hostDownCount := r.listStarts(r.hosts)
 	report := LatencyReport{HostDownCount: hostDownCount}
@@ -158,6 +179,7 @@ func (r *run) measureLatency() LatencyReport {
 	report.WithoutFault = healthyStarts.summarizePeriod(span.From, never)
 	report.WorstWindow = starts.summarizePeriod(starts.findWorstWindow((*request).isLate), lateWindow)
 	report.MostStarvedWindow = starts.summarizePeriod(starts.findWorstWindow((*request).isStarved), lateWindow)
+	report.Ordinary, report.Claims = starts.summarizeKind(false), starts.summarizeKind(true)
 	report.SyncMilliseconds = r.summarizeSyncTimes(span)
 	step := max(minTimelineStep, (span.Until-span.From)/maxTimelinePointCount)
 	for from := span.From; from <= span.Until; from += step {

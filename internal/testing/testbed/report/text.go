@@ -73,6 +73,14 @@ func (b *textBuilder) addStarts(label string, starts checker.StartStatistics) {
 	b.addDistribution("  driver lag, ms", starts.LagMilliseconds)
 }
 
+func (b *textBuilder) addStartKind(label string, kind checker.StartKindReport) {
+	window := kind.MostStarvedWindow
+	b.addRow(label, "%d starts, %.4f%% starved (%d); %.4f%% in their most starved window, from %.1f s",
+		kind.Overall.StartCount, 100*kind.Overall.StarvedShare, kind.Overall.StarvedCount,
+		100*window.StarvedShare, window.From.Seconds())
+	b.addDistribution("  latency, ms", kind.Overall.Milliseconds)
+}
+
 func (b *textBuilder) addLatency(latency checker.LatencyReport) {
 	b.addLine("\nContainer starts, timed from scheduled arrival")
 	b.addStarts("measured phase", latency.Overall)
@@ -84,6 +92,10 @@ func (b *textBuilder) addLatency(latency checker.LatencyReport) {
 	}
 	if latency.WithoutFault.StartCount < latency.Overall.StartCount {
 		b.addStarts("on hosts without a fault", latency.WithoutFault)
+	}
+	if latency.Claims.Overall.StartCount > 0 {
+		b.addStartKind("for any address", latency.Ordinary)
+		b.addStartKind("for a specific address", latency.Claims)
 	}
 	b.addDistribution("fdatasync probe, ms", latency.SyncMilliseconds)
 	b.addRow("own daemon killed or paused", "%d starts, not counted above", latency.HostDownCount)
