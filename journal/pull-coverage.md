@@ -57,7 +57,7 @@ A wave without a base, which a new root with a backlog starts, now names the pre
 
 ## Waves during an upgrade
 
-Below cluster version 5 every link pushed and every pull compared hashes, even once all daemons were upgraded. A run of `release-check` whose upgrade was late stayed at version 4, and never recovered. Only the log entries need the version, so two daemons that support waves now use them at any version, and keep their checkpoints in memory. In an upgraded fleet each host is sent each record once. Links to older daemons are as costly as before.
+Below cluster version 5 every link pushed and every pull compared hashes, even once all daemons were upgraded. A run of `release-check` whose upgrade was late stayed at version 4, and never recovered; [a fault of the testbed](upgrade-under-load.md) delayed such upgrades. Only the log entries need the version, so two daemons that support waves now use them at any version, and keep their checkpoints in memory. In an upgraded fleet each host is sent each record once. Links to older daemons are as costly as before.
 
 ## Limits of earlier tests that did not return
 
