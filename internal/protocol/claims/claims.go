@@ -235,6 +235,10 @@ func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
 	if err := transfer.CheckLength("claim results", len(reply.Held)+len(reply.Moved)+len(reply.Retained), maxBatchSize); err != nil {
 		return err
 	}
+	// A record that names this host replaces a grant that was lost.
+	if err := adoptTransfers(c.host, c.sender, reply.Transfers); err != nil {
+		return err
+	}
 	c.timeouts.RecordContact()
 	hostName := findHostName(c.host, from)
 	if reply.Proof != nil {

@@ -40,7 +40,7 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 	if slices.ContainsFunc(request.Addresses, func(address addressHolder) bool { return address.Offset >= o.host.State.Plan().Size() }) {
 		return fmt.Errorf("claims: a claimed offset is outside %s", o.host.State.Plan().FormatPrefixes())
 	}
-	if err := o.adoptTransfers(request.Transfers); err != nil {
+	if err := adoptTransfers(o.host, o.sender, request.Transfers); err != nil {
 		return err
 	}
 	request = o.repeatRefusals(from, request)
@@ -59,13 +59,13 @@ func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) erro
 }
 
 // adoptTransfers handles each of records that names this host, and is new to it, as a grant.
-func (o *owner) adoptTransfers(records ring.Records) error {
+func adoptTransfers(host *transfer.Host, sender *transfer.Sender, records ring.Records) error {
 	for _, record := range records {
-		isNew := record.Version.Compare(o.host.State.Ring().Lookup(record.First).Version) > 0
-		if !isNew || record.Owner != o.host.Member.Self() {
+		isNew := record.Version.Compare(host.State.Ring().Lookup(record.First).Version) > 0
+		if !isNew || record.Owner != host.Member.Self() {
 			continue
 		}
-		if err := o.sender.AdoptGrant(transfer.Grant{Records: ring.Records{record}}); err != nil {
+		if err := sender.AdoptGrant(transfer.Grant{Records: ring.Records{record}}); err != nil {
 			return err
 		}
 	}
