@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/testbed/trace"
 	"ringlet/internal/testing/testbed/workload"
@@ -106,8 +107,36 @@ func replayTrace(selected options, source trace.Source, output io.Writer) error 
 	for _, member := range r.hosts {
 		member.Resume()
 	}
-	fmt.Fprintf(output, "convergence: seconds=%.2f\n", r.cluster.RequireConvergence(time.Minute).Seconds())
+	propagation := r.measurePropagation()
+	convergence := propagation + r.cluster.RequireConvergence(time.Minute)
+	fmt.Fprintf(output, "convergence: existing_records_seconds=%.2f seconds=%.2f\n", propagation.Seconds(), convergence.Seconds())
 	return nil
+}
+
+// measurePropagation returns the time until every running host has each record that one of them has now.
+// It excludes later records, such as those of a round of defragmentation.
+func (r *replay) measurePropagation() time.Duration {
+	var newest *ring.Ring
+	lagging := slices.DeleteFunc(slices.Clone(r.hosts), func(member *host) bool { return !member.IsRunning() })
+	for _, member := range lagging {
+		if current := member.Node.Replica.Ring(); newest == nil {
+			newest = current.Clone()
+		} else if current.Digest() != newest.Digest() {
+			newest.Merge(slices.Collect(current.Ranges(current.Span()))...)
+		}
+	}
+	return r.cluster.RequireWithin(time.Minute, func() string {
+		for ; len(lagging) > 0; lagging = lagging[1:] {
+			for record := range newest.Ranges(newest.Span()) {
+				for own := range lagging[0].Node.Replica.Ring().Ranges(record.Span) {
+					if own.Version.Compare(record.Version) < 0 {
+						return fmt.Sprintf("host %s lacks the record of offset %d", lagging[0].name, own.First)
+					}
+				}
+			}
+		}
+		return ""
+	})
 }
 
 // setSiteDelays gives the first three sites round trips of 30, 55 and 80 ms.
