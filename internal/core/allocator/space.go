@@ -128,7 +128,7 @@ type Counts struct {
 	Unsearched int
 	// IsUnscanned means that the first complete scan has not ended.
 	IsUnscanned bool
-	// Created is the number of allocations made since the process started.
+	// Created is the number of allocations made since the process started, or since their named pool was added.
 	Created uint64
 }
 

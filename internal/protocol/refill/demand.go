@@ -110,6 +110,8 @@ type demand struct {
 // sampleRate samples the start rate, and returns the count of free addresses that are neither pinned nor deferred.
 func (d *demand) sampleRate() int {
 	counts, now := d.host.ViewSpace().Counts(), d.host.Now()
+	// The count of a named pool restarts when that pool is removed, and its market can outlast the removal.
+	d.createdCount = min(d.createdCount, counts.Created)
 	if d.pool != nil && counts.Created > d.createdCount {
 		d.pool.usedAt = now
 	}
