@@ -2,7 +2,7 @@
 
 ## Problem
 
-Commit 4c224661 had grown from 54,000 to 72,000 shipped lines in one release. The goal was 66,000 for the same features, through five restructurings, with new features counted separately. **It was missed: the older features now take about 75,200 lines.**
+Commit 4c224661 had grown from 54,000 to 72,000 shipped lines in one release. The goal was 66,000 for the same features, through five restructurings, with new features counted separately. **It was missed: the older features took about 75,200 lines after the restructurings, and [more since](#after-pools-the-history-and-the-fleets-redesign).**
 
 ```sh
 git ls-files -z 'cmd/*.go' 'internal/*.go' ':!*_test.go' ':!internal/testing' | xargs -0 cat | wc -l
@@ -84,3 +84,9 @@ The second removes behaviour, so each row is a product decision. Its figures are
 | `ringlet recover` and closures | 1,640 | The space of a site that has lost its quorum |
 
 The first table and the first five cuts would reach about 70,000 at best. Only the loss of the last three, which are main features, would reach 66,000. So the next step is the firewall evaluator, which the connectivity check partly replaces.
+
+## After pools, the history and the fleet's redesign
+
+At b70b46d5 the command counts 90,018 lines. The files that exist only for new features have 9,439: those above, and those of pools, stable addresses, the history, retirement, key status, depots and the relay of packets. That leaves **about 80,600 for the older features, against the target of 66,000.** The count gives waves, hubs' links and every change to an existing file to the older features.
+
+The last attempts were [the peer primitives](peer-primitives.md), which saved 20 lines, and the split of `overlay`, which added 455. A search for repeated runs of six lines found only imports, declarations and tables of the same shape in shipped code. None of the cuts above was made, because each takes something from users.

@@ -26,4 +26,27 @@ The second and third runs wait until 1,800 daemons pass on 32 cores.
 
 ## Before borrowing 140 machines
 
-With 1,800 daemons on 32 cores, `zones-faults` passed every verdict on 7b2db38a and on 9b4a30c0. `mass-failure` refused nothing in three runs, and `waves-75` in two of three; the third lost a tenth of its processor time to steal. `release-check` had not passed: it begins with 1,800 daemons of 4c224661, which saturate the machine. The large runs contain no upgrade, so they did not wait for it.
+With 1,800 daemons on 32 cores, `zones-faults` passed every verdict on 7b2db38a and on 9b4a30c0. `mass-failure` refused nothing in three runs, and `waves-75` in two of three; the third lost a tenth of its processor time to steal. `release-check` had not passed. We blamed its 1,800 daemons of 4c224661, which saturate the machine; [a fault of the testbed](upgrade-under-load.md) was a large cause too. The large runs contain no upgrade, so they did not wait for it.
+
+| `waves-75`, 1,800 daemons, alternating | 4c224661 | 7b2db38a |
+|---|---|---|
+| Duration, s | Over 480 in each run, so no report | 321, 284, 295 |
+| Time that the virtual processors waited, s | 1,555, 257, 218 | 1,052, 21, 55 |
+| Needless refusals | | 1,311, 0, 0 |
+| Mean CIDRs per host | | 39.2, 39.4, 39.7 |
+
+With the testbed's fault, `release-check` on eb1824a9 failed `refusal` (36,422, 46,676 and 68,328 violations), `convergence`, `space_return` and `daemon_health` in three runs on an idle machine. 4c224661 did not finish within 540 s.
+
+## 16,000 daemons on 140 machines
+
+[Fleet performance](../docs/performance.md#16000-hosts) has the figures. Each preset ran once, on its own cluster and key. `zones-faults` took 188 core-hours, and `zones` 191.
+
+**Question 2: yes.** `zones-faults` passed every verdict but `local_speed`, at the first attempt. All founders served 21 s after `init`. Two faults that a benchmark of one daemon and the simulator had found beforehand would have ended that run: `init` dropped its large proposals (N454), and pulls repeated records ([pull coverage](pull-coverage.md)). The hosts now pulled 1.6 records for each new one, against 5.9 on 36 machines; the delays between sites differ too, so that is not the fix's gain alone.
+
+**Question 3: 4.6% starve in the worst window, against a target of 0.1%.** A daemon costs 0.92% of a core, 10 kB/s and 45 MB. With 10,000 daemons, 4c224661 had 7.4%, 3.3%, 28 kB/s and 52 MB, on machines with more steal.
+
+`zones` failed the verdict `refusal`, with 49 needless refusals. The report's ten examples are all from one bursting host, whose machine lost 63% to 74% of its time to steal in that period; its log names a late event loop. We did not attribute the other 39.
+
+**Wrong guess.** We expected the run with faults to be the one that fails. The machines' steal time mattered more than the faults.
+
+**Limits of the evidence.** `zones-faults` timed one ring record in seven, so agreement after the heal is proven for that sample; the final agreement covers whole digests. A power loss was a kill, and dropped no unsynced write. The zones had no added delay, and depots still run only on one machine.
