@@ -41,7 +41,7 @@ With the testbed's fault, `release-check` on eb1824a9 failed `refusal` (36,422, 
 
 [Fleet performance](../docs/performance.md#16000-hosts) has the figures. Each preset ran once, on its own cluster and key. `zones-faults` took 188 core-hours, and `zones` 191.
 
-**Question 2: yes.** `zones-faults` passed every verdict but `local_speed`, at the first attempt. All founders served 21 s after `init`. Two faults that a benchmark of one daemon and the simulator had found beforehand would have ended that run: `init` dropped its large proposals (N454), and pulls repeated records ([pull coverage](pull-coverage.md)). The hosts now pulled 1.6 records for each new one, against 5.9 on 36 machines; the delays between sites differ too, so that is not the fix's gain alone.
+**Question 2: yes.** `zones-faults` passed every verdict but `local_speed`, at the first attempt. All founders served 21 s after `init`. Two faults had been fixed just before it: `init` dropped its large proposals (N454), and pulls repeated records ([pull coverage](pull-coverage.md)). The hosts pulled 1.6 records for each new one, against 5.9 on 36 machines; the delays between sites differ too, so that is not the fix's gain alone.
 
 **Question 3: 4.6% starve in the worst window, against a target of 0.1%.** A daemon costs 0.92% of a core, 10 kB/s and 45 MB. With 10,000 daemons, 4c224661 had 7.4%, 3.3%, 28 kB/s and 52 MB, on machines with more steal.
 
