@@ -194,6 +194,10 @@ func (c *Claims) processClaims() {
 	}
 	c.askedOwnerCount += len(batches)
 	batches.sendRequests(c.host, isRepeated)
+	if len(batches) > 0 {
+		// A new link would start the sync of the claims' log entries only after its handshake.
+		c.host.StartBarrierSync()
+	}
 	c.floodRepeatedClaims()
 	if len(c.queue) > 0 {
 		c.task.ScheduleWithin(nextAt - now)

@@ -166,6 +166,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		}
 		config.SyncLog(sequence, done)
 	}
+	host.StartBarrierSync = func() { n.awaitOutput(func(error) {}) } // The store reports its failure itself.
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})

@@ -56,6 +56,8 @@ type Host struct {
 	Pool string
 	// AwaitSync calls done on the event loop at the end of the running sync of the log, or else of a new one.
 	AwaitSync func(done func(error))
+	// StartBarrierSync starts the sync that the next frame would wait for.
+	StartBarrierSync func()
 	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
 	ReleaseLeaks func(offsets []block.Offset, done func())
 }
