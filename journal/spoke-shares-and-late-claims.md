@@ -36,7 +36,7 @@ That run starved 0.27% of its starts, and 0.86% in its most starved window, whic
 | Standing links between a site's voters | By calculation, 0.35 heartbeats per host and second at 1,800 hosts |
 | One relay per site for a host's first export | An import would send thousands of hosts to one voter. |
 
-A larger fleet exports more often, so its relays keep more links open. Where a round trip between sites takes over 10 ms, these moves, about 0.5% of the starts, are late in any design.
+A larger fleet exports more often, so its relays keep more links open. Where a round trip between sites takes over 10 ms, these moves, about 0.5% of the starts, are late in any design. [With 16,000 daemons](cost-of-a-move.md), most moves inside a site starved too.
 
 ## Sums and totals
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -92,11 +93,12 @@ func TestEveryHostKnowsTheSumOfTheDepotsFreeAddresses(t *testing.T) {
 	}
 }
 
-// The depots have most of the hosts, and join a fleet whose hubs own the whole block. Half of it is then allocated.
-func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
-	t.Parallel()
-	const depotCount, startCount = 50, 2000
-	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/20", IsLarge: true})
+const depotStartCount = 2000
+
+// fillJoinedDepots joins depots with most of the hosts to a fleet whose hubs own the whole block, and allocates half of it.
+func fillJoinedDepots(t *testing.T, seed uint64) *simulator.Cluster {
+	const depotCount = 50
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/20", IsLarge: true})
 	for _, site := range []string{"a", "b", "c"} {
 		cluster.AddHosts(site, 3)
 	}
@@ -108,10 +110,31 @@ func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
 		depots = append(depots, cluster.AddHost(site))
 	}
 	cluster.RunFor(2 * refilltest.SettleTime)
-	for range startCount {
+	for range depotStartCount {
 		depots[min(cluster.Random.IntN(depotCount), cluster.Random.IntN(depotCount))].AllocateNext()
 		cluster.RunFor(5 * time.Millisecond)
 	}
-	require.Less(t, int(cluster.SumCounters()["refill.requests_waited"]), startCount/100)
+	return cluster
+}
+
+func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
+	t.Parallel()
+	cluster := fillJoinedDepots(t, 1)
+	require.Less(t, int(cluster.SumCounters()["refill.requests_waited"]), depotStartCount/100)
 	refilltest.RequireQuiescence(t, cluster)
+}
+
+// This test replays one seed, so a change of any message's timing can hide the bug.
+func TestRebalancingEndsWithoutDemand(t *testing.T) {
+	t.Parallel()
+	cluster := fillJoinedDepots(t, 200)
+	cluster.RunFor(2 * time.Minute)
+	countOrders := func() int { return int(cluster.SumCounters()["refill.rebalancing_orders_sent"]) }
+	earlierCount := countOrders()
+	cluster.RunFor(time.Minute)
+	var violation error
+	if orderCount := countOrders() - earlierCount; orderCount > 0 {
+		violation = fmt.Errorf("%d rebalancing orders in the third idle minute", orderCount)
+	}
+	knownbug.ExpectFailure(t, "N459", violation, "rebalancing orders in the third idle minute")
 }
