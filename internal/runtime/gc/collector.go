@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/container"
 	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/verification"
 )
 
 const (
@@ -84,7 +85,10 @@ func (c *Collector) CollectIfDue(ctx context.Context) (released []Candidate, err
 		selector = selectRequestedSince(max(now-c.config.Interval, c.observedUntil))
 	}
 	allocations, err := c.store.host.Lookup(selector)
-	if err != nil {
+	if errors.Is(err, verification.ErrPending) {
+		// Every reboot has this phase. The next call collects instead.
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	allocations = selectCollectable(allocations)

@@ -16,6 +16,8 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/gate"
+	"ringlet/internal/protocol/request"
+	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/runtimetest"
 )
 
@@ -257,6 +259,30 @@ func TestTimeInWhichTheHostRefusesAReturningContainerIsNoAbsence(t *testing.T) {
 	refusal = nil
 	require.Equal(t, 1, f.countHeldAfterRuns(59*time.Minute))
 	require.Zero(t, f.countHeldAfter(time.Minute))
+}
+
+type refusingHost struct {
+	*runtimetest.Host
+	lookupErr error
+}
+
+func (h *refusingHost) Lookup(request.Selector) ([]allocator.Allocation, error) {
+	return nil, h.lookupErr
+}
+
+func TestPendingVerificationPostponesOnlyPeriodicCollectionWithoutAnError(t *testing.T) {
+	f := newCollectorFixture(t, formatID("a"))
+	host := &refusingHost{f.host, fmt.Errorf("%w: %w", allocator.ErrNotReady, verification.ErrPending)}
+	f.store.host = host
+	_, err := f.CollectIfDue(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, f.nextRunAt, "the collection is still due")
+	_, err = f.CollectNow(t.Context(), f.store, Options{})
+	require.ErrorIs(t, err, verification.ErrPending)
+
+	host.lookupErr = allocator.ErrNotReady
+	_, err = f.CollectIfDue(t.Context())
+	require.ErrorIs(t, err, allocator.ErrNotReady)
 }
 
 func TestUnobservedDockerAllocationNeedsDockerAndAnHour(t *testing.T) {
