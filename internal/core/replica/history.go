@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -190,6 +189,13 @@ func (h *History) ListMissing(coverage Coverage, source env.LinkID) (spans []blo
 	if !h.IsBounded(coverage) {
 		return nil, false
 	}
+	count := 0
+	for _, entry := range h.IterateUncovered(coverage) {
+		if entry.Source != source {
+			count += len(entry.Spans)
+		}
+	}
+	spans = slices.Grow(spans, count)
 	for _, entry := range h.IterateUncovered(coverage) {
 		if entry.Source != source {
 			spans = append(spans, entry.Spans...)
@@ -249,18 +255,4 @@ func (h *History) reset() {
 	h.firstIndex, h.entries, h.cost = h.End()+1, nil, 0
 	h.checkpoints = nil
 	clear(h.digests[:])
-}
-
-// JoinSpans sorts spans in place, and joins those that overlap or are adjacent.
-func JoinSpans(spans []block.Span) []block.Span {
-	slices.SortFunc(spans, func(a, b block.Span) int { return cmp.Compare(a.First, b.First) })
-	joined := spans[:0]
-	for _, span := range spans {
-		if last := len(joined) - 1; last >= 0 && span.First <= joined[last].End {
-			joined[last].End = max(joined[last].End, span.End)
-		} else {
-			joined = append(joined, span)
-		}
-	}
-	return joined
 }
