@@ -222,6 +222,31 @@ func TestBusyHostsKeepWorkingParentsUntilTheyHaveSettled(t *testing.T) {
 	assert.Less(t, sumDepths(), unsettledSum)
 }
 
+func TestBusyMembersAdoptNoJoinerAsTheirParent(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 60, 60, 60)
+	f.runGrants(10, gossip.SettleDuration)
+	members, root := f.hosts, f.findRoot()
+	for _, site := range slices.Repeat([]string{"a", "b", "c"}, 4) {
+		joiner := f.addHost(site)
+		// A joiner with the least node ID would become the root.
+		joiner.peer.Node |= 1 << 63
+		joiner.seedList = []string{members[0].peer.Endpoint, members[60].peer.Endpoint, members[120].peer.Endpoint}
+		f.startHosts(joiner)
+	}
+	joiners := f.hosts[len(members):]
+	for range 50 {
+		f.writeRecords(root, 1)
+		f.runFor(100 * time.Millisecond)
+		for _, member := range members {
+			parent := member.gossip.GetParent()
+			isParent := func(joiner *host) bool { return parent != nil && parent.Peer.Node == joiner.peer.Node }
+			require.False(t, slices.ContainsFunc(joiners, isParent), "the parent of %s is a joiner", member.peer.Name)
+		}
+	}
+	f.runUntil(maxRecordDelay, "convergence", f.isConverged)
+}
+
 // measureElection returns the frames and the changes of a parent per host, until the tree has settled after action.
 func (f *fleet) measureElection(action func()) (frameCount, parentCount float64) {
 	clear(f.counters)

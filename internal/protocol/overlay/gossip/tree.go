@@ -215,7 +215,7 @@ func (t *pushTree) selectParent() {
 		// A new parent costs a pull, and a further link into a spoke another copy of each wave.
 		isSmallGain := position.Depth+minDepthGain > best.Depth || (l.Peer.Site != t.Self.Site && !layout.IsHub(t.Self.Site))
 		isKept := parent != nil && parent == t.parent && position.Root == best.Root &&
-			((position.treePath == best.treePath && isSmallGain) || t.awaitSettling(best))
+			((position.treePath == best.treePath && isSmallGain) || t.awaitSettling(best, l))
 		if !isKept {
 			parent, best = l, position
 		}
@@ -239,8 +239,9 @@ func (t *pushTree) selectParent() {
 }
 
 // awaitSettling reports whether the host keeps a working parent, which offers position, for now.
-func (t *pushTree) awaitSettling(position treeNotice) bool {
-	movedAt := t.movedAt
+// The link to candidate must be SettleDuration old too: a joiner's links to the seeds offer short paths and close soon.
+func (t *pushTree) awaitSettling(position treeNotice, candidate *peerLink) bool {
+	movedAt := max(t.movedAt, candidate.EstablishedAt)
 	if position != t.position {
 		movedAt = t.updatedAt
 	}
