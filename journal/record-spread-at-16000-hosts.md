@@ -36,7 +36,7 @@ Those counts include the mass failure. **That this churn and the busy seeds caus
 | The link must be 10 s old | 302 | 23 | 202 |
 | Also, a seed's link between sites counts twice; rejected for its small gain | 287 | 22 | 176 |
 
-A joiner with the least node ID becomes the root. That cost 526 and 626 changes of a parent before, and 276 and 1,918 after. In one such run with 900 hosts it cost 1,956 before and 2,572 after. These few runs cannot exclude that the change makes this case worse.
+With 360 hosts, the changes of a parent fell in all six runs, but the pulled records rose by a quarter in two. A joiner with the least node ID becomes the root. That cost 526 and 626 changes of a parent before, and 276 and 1,918 after. In one such run with 900 hosts it cost 1,956 before and 2,572 after. These few runs cannot exclude that the change makes this case worse.
 
 ## The wait after a fast boot
 
