@@ -45,8 +45,10 @@ With the testbed's fault, `release-check` on eb1824a9 failed `refusal` (36,422, 
 
 **Question 3: 4.6% starve in the worst window, against a target of 0.1%.** A daemon costs 0.92% of a core, 10 kB/s and 45 MB. With 10,000 daemons, 4c224661 had 7.4%, 3.3%, 28 kB/s and 52 MB, on machines with more steal.
 
-`zones` failed the verdict `refusal`, with 49 needless refusals. The report's ten examples are all from one bursting host, whose machine lost 63% to 74% of its time to steal in that period; its log names a late event loop. We did not attribute the other 39.
+`zones` failed the verdict `refusal`, with 49 needless refusals. The report's ten examples are all from one bursting host, whose machine lost 63% to 74% of its time to steal in that period; its log names a late event loop. That machine had 48 of the run's failed starts.
 
 **Wrong guess.** We expected the run with faults to be the one that fails. The machines' steal time mattered more than the faults.
 
 **Limits of the evidence.** `zones-faults` timed one ring record in seven, so agreement after the heal is proven for that sample; the final agreement covers whole digests. A power loss was a kill, and dropped no unsynced write. The zones had no added delay, and depots still run only on one machine.
+
+[Why records were slow](record-spread-at-16000-hosts.md) and [what starves](cost-of-a-move.md) analyse the two runs, and rank the next steps.
