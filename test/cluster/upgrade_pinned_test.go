@@ -1,0 +1,38 @@
+package cluster_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/testbed/localapi"
+)
+
+// The old host's reports omit its pinned addresses, and it rejects a request for one that a matchmaker relays.
+func TestUpgradedHostsGetTheLastPinnedAddressesOfAnOldHost(t *testing.T) {
+	t.Parallel()
+	const hostCount = 12
+	f := startReleasedCluster(t, hostCount)
+	owner, upgraded := f.Hosts()[0], f.Hosts()[1:]
+	for _, host := range upgraded {
+		f.upgradeHost(host)
+	}
+	f.waitForAgreement()
+	address := netip.MustParsePrefix(blockCIDR).Addr().Next()
+	for range upgraded {
+		address = address.Next()
+		reply := f.startContainer(owner, address)
+		require.Equal(t, localapi.OK, reply.Outcome, reply.Message)
+	}
+	f.exhaustSpace(upgraded...)
+	f.releaseContainers(owner)
+	for _, host := range upgraded {
+		// Such a start waits 0.6 s before it accepts a pinned address, so a busy machine can make it time out.
+		reply := f.startContainer(host, netip.Addr{})
+		for retryCount := 0; retryCount < 2 && reply.Outcome != localapi.OK; retryCount++ {
+			reply = f.startContainer(host, netip.Addr{})
+		}
+		require.Equal(t, localapi.OK, reply.Outcome, "%s: %s", host.Name, reply.Message)
+	}
+}
