@@ -97,3 +97,9 @@ No run that reported had a duplicate or a loss.
 **The first two versions could collapse for minutes,** which 4c224661 never did. Each removed flood had left a unicast that still grew with timeouts: probes of all voters of another site, and pulls that were cancelled and started again. Runs with 400 daemons had shown none of that before the first benchmark. Three runs without a collapse do not prove that the loop is gone.
 
 **The verdict `convergence` failed in the third run of b346c10f and of d25c0967.** No poll in the 30 s after the load found one digest on all hosts, because of background rewrites: see [N450](bug-n450-ring-never-rests.md). [Repeated pulls](pull-coverage.md) have their own page.
+
+## Refusals again, on 384e031f
+
+Three runs with 1,800 daemons and seed 9305, alternating with 4c224661. [Fleet performance](../docs/performance.md#a-mass-failure-during-a-burst) has the figures. 4c224661 had 22,966 and 21,273 needless refusals, and its first run timed out.
+
+d25c0967 had refused nothing, on seed 9201, with processors that waited 3 to 24 s. 384e031f refused 701 starts even in its calmest run, though none provably needlessly. The seed, the steal time and the code all differ, so **a regression is possible, and untraced.** The next step is to run both commits on both seeds. The two needless examples that we printed are from the moment of the failure, in site b.

@@ -57,6 +57,7 @@ All are of real daemons, three runs each, on a virtual machine that other work s
 | | | The same, 20 ms after the release | 2.6, 2.7, 3.1 ms |
 | A host that uses no pool | ≤ 1.05, apart from ring records | Preset: the median of 66 such hosts | It sends no pool message and has 8 links, in each run. 9, 10 and 7 of them are matchmakers or owners, and do send some. |
 | | | Its totals, records included | 6.9, 7.1 and 7.7 frames a second; 28.8, 28.8 and 28.9 MB, with about 4,100 ranges. The control, the same trace without pools, was starved by other work, so **the ratios are not measured**. The first version had 1.12 and 1.07. |
+| | | A repeat on 66db886c with that control, three seeds, five cores for each run | **Missed, with the records included:** frames 1.21, 1.08 and 1.12; bytes 1.95, 1.59 and 1.63; memory 1.07 in each. The rings had about 4,100 and 290 ranges; we did not separate their share. |
 
 While 1,800 other daemons saturated the machine, the latency tests' p99 was 27 to 84 ms. A loop of allocations and releases in a pool with about 40 free addresses per host took 1.38 times as long as one in a default pool with 1,300, which is no comparison of like with like, but is what a small pool costs.
 
