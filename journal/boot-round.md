@@ -1,6 +1,6 @@
 # Confirming a boot: why there is no boot round
 
-**Problem.** Witnesses confirm a rebooted host unless one of them knows more than its disk. Only the recipient may know of the last transfer ([N393](bug-n393-restore-outruns-gossip.md)), and only voters of the last export ([K32](bug-k32-forgotten-export.md)). The aim was a rule that a model proves without timers. It must refuse no start from a host's own space that commit 4c224661 serves, and suit sites of thousands of hosts.
+**Problem.** Witnesses confirm a rebooted host unless one of them knows more than its disk. Only the recipient may know of the last transfer ([N393](bugs/n393-restore-outruns-gossip.md)), and only voters of the last export ([K32](bugs/k32-forgotten-export.md)). The aim was a rule that a model proves without timers. It must refuse no start from a host's own space that commit 4c224661 serves, and suit sites of thousands of hosts.
 
 ## The boot round
 

@@ -38,7 +38,7 @@ Each change by itself. The figure for the alias is from a build whose first atte
 | The alias before the link is up | Dual-stack ADD beside 35,000 CIDRs, against the floor | 1.8 | 1.01 |
 | No walk | The same | 1.01 | 0.35 to 0.41 |
 
-Two changes were not timed here: deleting the host's route first, whose prototype took a DEL's CPU time from 21.7 to 9.2 ms beside 100,000 IPv4 routes, and the [snapshot without a pause](bug-n381-gated-releases-pause-requests.md).
+Two changes were not timed here: deleting the host's route first, whose prototype took a DEL's CPU time from 21.7 to 9.2 ms beside 100,000 IPv4 routes, and the [snapshot without a pause](bugs/n381-gated-releases-pause-requests.md).
 
 ## Conntrack entries
 
@@ -48,7 +48,7 @@ The kernel indexes flows only by their whole tuple, so finding those of an addre
 - A dump can outlast a reuse, and then has the new holder's flows. An owner that has left the queue deletes nothing.
 - The deletions at the end of the retention and after a move still make a new dump. Only a reuse misses a flow that began after the listing, which no rule of Ringlet can have translated.
 
-A reuse within one dump of the scan [still waits](bug-n236-reused-address-waits-for-conntrack.md).
+A reuse within one dump of the scan [still waits](bugs/n236-reused-address-waits-for-conntrack.md).
 
 ## UDP ports
 
@@ -96,7 +96,7 @@ Wrong guesses:
 
 ## The third disk request
 
-It is the inode's block, on ext4 without a journal. Since Linux 6.13, a `stat` makes the next write take a fine-grained timestamp, so the check of [N15](bug-n15-partial-overwrite.md) dirties the inode in every commit, instead of once per clock tick. A build without that check took 1.23 and 1.21 times the floor, against 1.53 and 1.51 with it, and 1.17 and 1.12 for a80d4a5.
+It is the inode's block, on ext4 without a journal. Since Linux 6.13, a `stat` makes the next write take a fine-grained timestamp, so the check of [N15](bugs/n15-partial-overwrite.md) dirties the inode in every commit, instead of once per clock tick. A build without that check took 1.23 and 1.21 times the floor, against 1.53 and 1.51 with it, and 1.17 and 1.12 for a80d4a5.
 
 The commit now reads the events of an inotify watch instead, which no thread polls. A write through a memory mapping raises no event, so the change time becomes the check again once another process has opened the file. That also serves a daemon that gets no inotify instance. Checking the change time only once per tick was rejected, because it would miss foreign writes that these kernels now detect.
 

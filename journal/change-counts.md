@@ -1,6 +1,6 @@
 # Change counts stay near their host
 
-**Problem.** At cluster version 4 each count went to six neighbors, each failed host's count crossed every link, each host flooded its own at intervals, and each new link exchanged the table of all members. That was half of all frames. Without those relays, [N41](bug-n41-snapshot-forgets-allocations.md) would return: the next boot's witnesses may be any hosts.
+**Problem.** At cluster version 4 each count went to six neighbors, each failed host's count crossed every link, each host flooded its own at intervals, and each new link exchanged the table of all members. That was half of all frames. Without those relays, [N41](bugs/n41-snapshot-forgets-allocations.md) would return: the next boot's witnesses may be any hosts.
 
 **Observation.** Every host already gets every epoch, and an epoch exposes any image from before the host's last answer. A failed host also causes a round that changes its row. So the row can carry the count, in a delta that is sent anyway.
 
@@ -37,6 +37,6 @@ No start was refused. In `mass-failure`, 886, 501 and 474 starts waited before, 
 - A site whose hosts allocate runs a round a minute, or less often in a fleet of over 600 hosts or 12 domains. The fleet then runs under 0.2 such rounds a second, whatever its size.
 - If a host's keepers fail or are restored with it, an image can hide the allocations since the last round. In a busy fleet of 13 hosts that is a minute instead of 1.3 s. From 600 hosts up it is the same as before, unless the fleet has a domain for every 50 hosts or more.
 - Without a quorum, only hosts within two hops know a count.
-- A voter tells only its neighbors of a stored export's count, which widens what remains of [K32](bug-k32-forgotten-export.md).
+- A voter tells only its neighbors of a stored export's count, which widens what remains of [K32](bugs/k32-forgotten-export.md).
 
 **Next.** The poll of a domain with borrowed voters floods the fleet, so these rounds do too. A host also keeps the counts of former neighbors for as long as they are members.

@@ -42,11 +42,11 @@ A model that acted as an operator lost 44 to 104 s of traffic on four nodes with
 | Compare the routing problems after the takeover | Rejected. Each attempt would cut the node off for 6 s, and a split or a dead session would halt unrelated rollouts. |
 | Check before the takeover, from configuration only | Chosen. The new pod compares its mode with the last ready pod's, and for `direct` asks the kernel for each peer's path. A deleted BIRD runs on while its daemon needs it. |
 
-The check would strand a node that was down during the steps, so it ends once half of the nodes are updated. [N453](bug-n453-unchecked-routing-step.md) has what remains.
+The check would strand a node that was down during the steps, so it ends once half of the nodes are updated. [N453](bugs/n453-unchecked-routing-step.md) has what remains.
 
 ## Sessions that are up and carry nothing
 
-With only an IPv4 peer in a dual-stack cluster, or with `import none` on the router, traffic was dead and health was green. The daemon now reads each session's channels. BGP has no reply to a rejected route, so the evidence is that a host with a neighbor has learned no route of a family. A router may announce only a default route, so BIRD accepts that without installing it, and it counts. These problems never change a pod's readiness. [N452](bug-n452-partial-bgp-filter.md) has what remains.
+With only an IPv4 peer in a dual-stack cluster, or with `import none` on the router, traffic was dead and health was green. The daemon now reads each session's channels. BGP has no reply to a rejected route, so the evidence is that a host with a neighbor has learned no route of a family. A router may announce only a default route, so BIRD accepts that without installing it, and it counts. These problems never change a pod's readiness. [N452](bugs/n452-partial-bgp-filter.md) has what remains.
 
 ## Images
 

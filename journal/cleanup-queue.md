@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two kinds of kernel state can lead to the next holder of an address: port mappings, and conntrack entries. The first had two kinds of record, a retention in the allocator and three retry loops in `runtime/release`. The second lived in the daemon. Mappings were found by container ID, so each missing or outdated record was another way to miss one ([N39](bug-n39-stale-port-mapping.md)).
+Two kinds of kernel state can lead to the next holder of an address: port mappings, and conntrack entries. The first had two kinds of record, a retention in the allocator and three retry loops in `runtime/release`. The second lived in the daemon. Mappings were found by container ID, so each missing or outdated record was another way to miss one ([N39](bugs/n39-stale-port-mapping.md)).
 
 ## The rule
 
@@ -31,7 +31,7 @@ The first scan of a daemon also covers free addresses, which earlier releases co
 
 ## Conntrack entries
 
-They moved unchanged. They stay after the release, because `podman network reload` must keep its connections ([N206](bug-n206-network-reload.md)), and they place no hold. A request that gets such an address waits for their deletion, for at most 1 s ([N236](bug-n236-reused-address-waits-for-conntrack.md)).
+They moved unchanged. They stay after the release, because `podman network reload` must keep its connections ([N206](bugs/n206-network-reload.md)), and they place no hold. A request that gets such an address waits for their deletion, for at most 1 s ([N236](bugs/n236-reused-address-waits-for-conntrack.md)).
 
 An address enters the queue once its interface and its mappings are gone, so from then on Ringlet's rules translate no new flow to it, and a listing stays valid. The queue therefore [lists its flows at once](busy-host.md#conntrack-entries), and the request only deletes them.
 

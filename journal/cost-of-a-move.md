@@ -64,7 +64,7 @@ With round trips of 3 ms and syncs of 0.6 ms, the floor is therefore 10.2 ms ins
 | Change | Gain, simulated | Kept |
 |---|---|---|
 | The claim's sync starts with the dial, instead of after the handshake. | One sync for each move that dials. Not measured on real daemons. | Yes: `TestStaticClaimSyncsDuringItsDial` |
-| A relay counts a request's acknowledgements for 500 ms. Today it forgets the count after 10 ms, so a later acknowledgement that completes the majority is held for up to 10 ms. | 10 ms for an export whose fourth and later acknowledgements take 30 ms | No. Its timing leads the seed of `TestHubsCollectTheSurplusOfDepotsAheadOfDemand` into [N459](bug-n459-rebalancing-without-demand.md). |
+| A relay counts a request's acknowledgements for 500 ms. Today it forgets the count after 10 ms, so a later acknowledgement that completes the majority is held for up to 10 ms. | 10 ms for an export whose fourth and later acknowledgements take 30 ms | No. Its timing leads the seed of `TestHubsCollectTheSurplusOfDepotsAheadOfDemand` into [N459](bugs/n459-rebalancing-without-demand.md). |
 
 ## Remaining steps
 

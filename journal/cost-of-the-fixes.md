@@ -27,7 +27,7 @@ The same comparison later, on a machine on which a80d4a5 was slower too:
 | The same, % over 10 ms | 0.4, 0.2, 0.2 | 32, 22, 0.4 |
 | DEL in a burst of 500, p50 | 154, 95, 91 | 233, 243, 345 |
 
-The slower ADD and DEL were a bug, [N344](bug-n344-work-per-running-container.md). Its file also explains why an allocation makes 3.0 requests to the disk instead of 2.1.
+The slower ADD and DEL were a bug, [N344](bugs/n344-work-per-running-container.md). Its file also explains why an allocation makes 3.0 requests to the disk instead of 2.1.
 
 After that fix, on an idle machine:
 
@@ -44,7 +44,7 @@ After that fix, on an idle machine:
 | The same, % over 10 ms | 0, 0, 0.6 | 0, 0, 0 |
 | DEL in a burst of 500, p50 | 80, 80, 72 | 79, 126, 75 |
 
-The late allocations are [N381](bug-n381-gated-releases-pause-requests.md). After its partial fix:
+The late allocations are [N381](bugs/n381-gated-releases-pause-requests.md). After its partial fix:
 
 | | a80d4a5 | 5b790bc |
 |---|---|---|
@@ -89,4 +89,4 @@ The first row is N236. After its partial fix, one run on a busy machine had 0.2%
 | Sent, kB/s | 4.4, 4.5, 5.1 | 5.4, 5.6, 6.0 |
 | Resident memory, MB | 27.0, 27.0, 26.8 | 28.3, 28.5, 28.6 |
 
-Late starts in the worst 10 s were 2.9%, 1.1% and 3.5% before, and are 2.3%, 10.8% and 7.3% now. One smaller run suggests that about half of the added CPU time is for the change counts of [N41](bug-n41-snapshot-forgets-allocations.md).
+Late starts in the worst 10 s were 2.9%, 1.1% and 3.5% before, and are 2.3%, 10.8% and 7.3% now. One smaller run suggests that about half of the added CPU time is for the change counts of [N41](bugs/n41-snapshot-forgets-allocations.md).

@@ -1,6 +1,6 @@
 # The founding token
 
-**Problem.** A provisioning script that repeats `init` on a reinstalled, cut-off seed founded a second cluster (K8). Only `cluster-id`, which is off by default, prevented it. [K8's proof](bug-k8-second-init.md) assumed that a first installation has only what provisioning restores. `keygen` can leave one more file, which nobody has a reason to provision.
+**Problem.** A provisioning script that repeats `init` on a reinstalled, cut-off seed founded a second cluster (K8). Only `cluster-id`, which is off by default, prevented it. [K8's proof](bugs/k8-second-init.md) assumed that a first installation has only what provisioning restores. `keygen` can leave one more file, which nobody has a reason to provision.
 
 **Decision.** `keygen` writes `KEY_FILE.token`. `init` proposes a first state only if some founder has it. Every host deletes its token once its genesis is durable, whichever host founded the cluster. It replaces `KEY_FILE.cluster`, which recorded the opposite fact, and which a reinstallation erased.
 
@@ -14,7 +14,7 @@
 | Delete the token before the proposal | A failed `init` could not be repeated. |
 | Drop the refusal for members with another key, as first planned | Wrong: a reinstallation that repeats `keygen` has a new token. The refusal stays, but needs a member's block in the TLS server name, which ends N5. |
 
-The token holds its key's fingerprint. Otherwise an image that ran `keygen`, and later got the fleet's key, would keep a valid token. `key add` deletes the token of a rotated key for the same reason, and so does [a reload of the keys](bug-n438-rotation-leaves-founding-token.md).
+The token holds its key's fingerprint. Otherwise an image that ran `keygen`, and later got the fleet's key, would keep a valid token. `key add` deletes the token of a rotated key for the same reason, and so does [a reload of the keys](bugs/n438-rotation-leaves-founding-token.md).
 
 **What remains.** A token that provisioning restores or that the daemon may not delete, `--without-token` in a script, and a second key for the same block. A host that answered the poll and never received the genesis keeps its token until it joins. The Helm chart has its own guard, and founds without a token.
 

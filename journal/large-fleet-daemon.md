@@ -29,7 +29,7 @@ The executable, started on the benchmark's data directory, had a peak of 42 MB, 
 | Each link pinned the epochs of its last summary. | It keeps their numbers. Not measured. |
 | 64 KiB of deltas is less than the takeovers of one mass failure, so every host would fetch whole tables. | The limit grows with the fleet. Not measured. |
 | A host without a genesis asked another peer for all tables every 0.3 s. | It waits at least 5 s. |
-| The first state had space for about 14,000 founders, and [did not reach 24 seeds](bug-n454-init-proposals-overflow.md). | It has space for about 23,000. |
+| The first state had space for about 14,000 founders, and [did not reach 24 seeds](bugs/n454-init-proposals-overflow.md). | It has space for about 23,000. |
 
 **Wrong guesses.**
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The daemon accepted whichever state its path led to. Commit 4c224661 excluded wrong ones with a mount record, a mark in an adopted copy, a `location` file, a hash of the default path, and a rule that chose between two running states. Each covered some layouts, and five bugs stayed open: [N10](bug-n10-late-mount.md), [N234](bug-n234-second-late-mount.md), [N235](bug-n235-identity-under-mount-point.md), [N298](bug-n298-adoption-drops-served-state.md) and [N299](bug-n299-copy-at-previous-path.md). The choice was spread over `recoverState` and seven files, between the I/O. The store called the daemon to interpret entries, and the simulator ran none of it.
+The daemon accepted whichever state its path led to. Commit 4c224661 excluded wrong ones with a mount record, a mark in an adopted copy, a `location` file, a hash of the default path, and a rule that chose between two running states. Each covered some layouts, and five bugs stayed open: [N10](bugs/n10-late-mount.md), [N234](bugs/n234-second-late-mount.md), [N235](bugs/n235-identity-under-mount-point.md), [N298](bugs/n298-adoption-drops-served-state.md) and [N299](bugs/n299-copy-at-previous-path.md). The choice was spread over `recoverState` and seven files, between the I/O. The store called the daemon to interpret entries, and the simulator ran none of it.
 
 ## Decision
 
@@ -42,7 +42,7 @@ An emptied directory on the recorded mount still gives a new identity. It equals
 
 ### Manifests
 
-The runtime manifest replaces `location`, `verified-BOOT_ID` and `restored-from-mirror`, whose order of writes had caused [N288](bug-n288-verification-outlives-state.md).
+The runtime manifest replaces `location`, `verified-BOOT_ID` and `restored-from-mirror`, whose order of writes had caused [N288](bugs/n288-verification-outlives-state.md).
 
 The data directory got no manifest. After a rollback, commit 4c224661 must find `disk-serial` to recognize a cloned disk, and `long-downtime` to keep a blocked host blocked. A manifest would have had to be written beside both. It can replace them once that rollback is unsupported, and `statedir/migrate.go` can then lose its removals.
 

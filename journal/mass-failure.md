@@ -96,7 +96,7 @@ No run that reported had a duplicate or a loss.
 
 **The first two versions could collapse for minutes,** which 4c224661 never did. Each removed flood had left a unicast that still grew with timeouts: probes of all voters of another site, and pulls that were cancelled and started again. Runs with 400 daemons had shown none of that before the first benchmark. Three runs without a collapse do not prove that the loop is gone.
 
-**The verdict `convergence` failed in the third run of b346c10f and of d25c0967.** No poll in the 30 s after the load found one digest on all hosts, because of background rewrites: see [N450](bug-n450-ring-never-rests.md). [Repeated pulls](pull-coverage.md) have their own page.
+**The verdict `convergence` failed in the third run of b346c10f and of d25c0967.** No poll in the 30 s after the load found one digest on all hosts, because of background rewrites: see [N450](bugs/n450-ring-never-rests.md). [Repeated pulls](pull-coverage.md) have their own page.
 
 ## Refusals again, on 384e031f
 

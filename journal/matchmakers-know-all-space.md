@@ -79,4 +79,4 @@ Tried under overload (`mass-failure`, 225 hosts, `-cpu 0.02`, refusals on seeds 
 - A root's number of spokes grows with the number of depots divided by the hubs' roots: by calculation, about 13 for 300 depots and three large hubs.
 - `ringlet status` has only the sum of the other spokes' free counts in a fleet of over nine sites.
 - Leaves were simulated on 1,200 hosts, and never ran as real daemons.
-- [N181](bug-n181-pause-extends-deadline.md) is unchanged: it needs the client's clock, not an earlier answer. A request still waits for its deadline after "exhausted", because a release may yet serve it.
+- [N181](bugs/n181-pause-extends-deadline.md) is unchanged: it needs the client's clock, not an earlier answer. A request still waits for its deadline after "exhausted", because a release may yet serve it.

@@ -37,7 +37,7 @@ The market of `protocol/refill` runs once per pool, behind a network that wraps 
 
 The second fix was later replaced: a matchmaker now reports each grant of its balancer at once, which gave the same moves in all 40 seeds with less code.
 
-**Stock.** A site's matchmakers collect the addresses of the hosts that do not use the pool. One rule thereby shortens a first start to one round trip, ends the market of a CIDR's earlier owner, and returns the reserves of former users. A count of unused addresses in each report was the alternative. It needed a new field, whereas a host that retains nothing already shows that it is no user. A host with allocations keeps its free addresses, because collecting them one by one would cut the ring. [N445](bug-n445-first-starts-in-many-pools.md) has the gains, and the flow control between hosts.
+**Stock.** A site's matchmakers collect the addresses of the hosts that do not use the pool. One rule thereby shortens a first start to one round trip, ends the market of a CIDR's earlier owner, and returns the reserves of former users. A count of unused addresses in each report was the alternative. It needed a new field, whereas a host that retains nothing already shows that it is no user. A host with allocations keeps its free addresses, because collecting them one by one would cut the ring. [N445](bugs/n445-first-starts-in-many-pools.md) has the gains, and the flow control between hosts.
 
 Delaying the site sums by 300 ms made tiny pools move up to 17 addresses of 16, so a pool's balancer runs every 750 ms. That made `pool add` reach its timeout of 10 s, because a first export takes only a sixteenth of the donor's space. Running again after 250 ms, if the last grant had at least 8 addresses, took it from 8.2 to 5.2 s (simulated, 100 hosts, a /21).
 
@@ -75,7 +75,7 @@ The preset `pools` has 32 pools of 256 to 4,096 addresses, each 80% full, with a
 
 About a tenth of the hosts that use no pool are matchmakers of some, and do pay for them. So does an earlier owner of a pool's CIDR, until its addresses are taken. In the split, the fleet made about 32,000 dials; we infer that many were redials between the pools' matchmakers.
 
-The first version filled the pools in 20 s and collapsed, which is now the preset `pools-burst` and the bug [N445](bug-n445-first-starts-in-many-pools.md). Two changes followed from that run. The fill changed too, so their gains are not separate:
+The first version filled the pools in 20 s and collapsed, which is now the preset `pools-burst` and the bug [N445](bugs/n445-first-starts-in-many-pools.md). Two changes followed from that run. The fill changed too, so their gains are not separate:
 
 | Change | Before | After |
 |---|---|---|

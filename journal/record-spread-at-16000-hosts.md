@@ -40,7 +40,7 @@ With 360 hosts, the changes of a parent fell in all six runs, but the pulled rec
 
 ## The wait after a fast boot
 
-[N393](bug-n393-restore-outruns-gossip.md) makes a host of a busy fleet wait for an uptime of 5 s. **That concerns only its witnesses, not the last host:** one witness with the record exposes an old image. But the witnesses are neighbors that know nothing of the recipient, so the wait is safe only if nearly every host has the record by then.
+[N393](bugs/n393-restore-outruns-gossip.md) makes a host of a busy fleet wait for an uptime of 5 s. **That concerns only its witnesses, not the last host:** one witness with the record exposes an old image. But the witnesses are neighbors that know nothing of the recipient, so the wait is safe only if nearly every host has the record by then.
 
 - Without faults and joins it held: none of 1,446 records took over 2.9 s to any host.
 - During the joins it did not hold for every host. Up to 7% of the hosts lacked a record after 5 s. The histories keep only each machine's first and last arrival, so the share may be 100 times lower.

@@ -1,6 +1,6 @@
 # Finishing a recovery while hosts come and go
 
-The rules for names below were later replaced: see [bug-k1-name-matching.md](bug-k1-name-matching.md).
+The rules for names below were later replaced: see [K1](bugs/k1-name-matching.md).
 
 ## Problem
 

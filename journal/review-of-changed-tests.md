@@ -83,14 +83,14 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 | The campaign's final allocation | It omits a pool's pending and draining ranges, so a change of a pool that never ends passes. | **Closed.** After the heal the campaign repeats `pool add` or `pool remove` once for each such range, requires its success, and allocates every address. Of 1,500 schedules, 43 finished an addition and 12 a removal, and none of those commands failed. |
 | `TestSharesOfATinyPoolSettle` | It counted all exports, of which up to two thirds were returns of the default pool's fragments. It now counts each move of a pool's address between sites, under the same limit of 16. | Replaced, and not yet checked independently. Every export of the pool moves at least one address. |
 | `TestFirstStartsInManyPoolsOnSaturatedHostsAreServed` | It has 0.5% of a core, and passes. | The original 0.2% stays as the expected failure `TestFirstStartsInManyPoolsOnStarvedHostsAreServed`. |
-| The campaign with depots † | It lifts the depots' restrictions when the hubs change. | Still weaker. With the restrictions kept, 20 of 463 schedules failed, all in that state. That is now [N451](bug-n451-shrunk-hub.md), with an expected failure. The restrictions hold during all faults and for 30 s afterwards. |
+| The campaign with depots † | It lifts the depots' restrictions when the hubs change. | Still weaker. With the restrictions kept, 20 of 463 schedules failed, all in that state. That is now [N451](bugs/n451-shrunk-hub.md), with an expected failure. The restrictions hold during all faults and for 30 s afterwards. |
 | K24, now `TestSpaceReturnsAlthoughAHostDiesInEveryRound` † | It checks that space returns, but no longer retirement. | Weakened, and restored: retirement is an expected failure again. |
 | `TestInitWithAClusterIDFoundsNothing` † | It waits for the takeover (`9b03de08`). The race may be a product bug. | Weakened, and restored. With a new machine ID the original order passes. With the same one, 1 of its seeds fails by design: the seed joins before the report, and the hook is not asked about a shared ID. That case asserts the shared ID, and that `reclaim --destroyed` returns the space. |
 | `TestDepotsRecoverAfterAllLinksWereCut` † | Quiescence in 2 minutes instead of 1 (`86df1405`). | Restored: after 1 minute, each frame must follow a rewrite. |
 | `TestReturnsNeedNoDial` † | It excludes the coordinator's dials (`9fa43910`). | **Restored.** The coordinator's dials have their own limit of one per host. It makes 25, for two rounds. |
 | `TestExportsAvoidSlowRelays` | The relays' slow disks became late messages (`ec33562a`). | **Restored.** It runs with both faults, under the same limits. With slow disks the donor keeps its first relay, so only one becomes slow. |
 | `TestIdleRingShrinksAndComesToRest` | Its 10 seeds each have the limit, but the search of 200 for K29 is gone, while the manual still lists K29. | **Restored.** The 10 seeds keep their limits, and settle for 10 s before their claims. K29 is again an expected failure, in `TestIdleRingShrinksAfterSitesHaveSwappedLargeRanges`: the search of 200 seeds took minutes, and found no case on some commits. |
-| `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Restored.** It runs both cases. The original one failed, and needed [two fixes](bug-n448-stale-source.md#with-all-reports-lost). |
+| `TestFloodedQueryFindsSpaceThatNoMatchmakerKnows` | It drops only the holder's reports, instead of all. | **Restored.** It runs both cases. The original one failed, and needed [two fixes](bugs/n448-stale-source.md#with-all-reports-lost). |
 | `TestClaimIsRelayedOnceAndNeverToASlowOwner` | It drops all notices, so that no round uses relays (`683167ad`). | **Restored.** It drops nothing, and counts the relays of a requester that coordinates no round. |
 | `TestPushesStayWithinBudgets` | Under 7 frames instead of 50, but the burst's first 2 s are not measured. | Restored: under 50 in those 2 s. |
 | `TestCausalDeliveryUnderRandomFaults` | It also checks checkpoints, but need not reach `links_grafted`, which has its own test. | Restored. |

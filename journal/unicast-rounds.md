@@ -21,7 +21,7 @@ A relay that stops loses its subtree's answers, and a sample of direct polls can
 
 **Only the reply waits for a vote's sync.** A vote raised the log's barrier, which holds every frame of the host. With 350 ms syncs and a round during a burst, 11 of 60 seeds refused starts. The wrong guess was that exports waited for the round: the test has one site and no export. Orders did. Answers, acceptances and acknowledgements now wait in their own queue, and 0 of the 60 seeds refused. After the redesign of refill, 11 of 400 seeds refused with a round, and 13 without one, so what remains has another cause. The coordinator still raises the barrier for the epoch that it decides.
 
-**Joins share a round** for up to 2 s, because a joiner serves after its quorum write. Rounds for a suspension or evidence are not delayed: a longer time between polls would link more of the dead ([K24](bug-k24-death-in-every-round.md)).
+**Joins share a round** for up to 2 s, because a joiner serves after its quorum write. Rounds for a suspension or evidence are not delayed: a longer time between polls would link more of the dead ([K24](bugs/k24-death-in-every-round.md)).
 
 **Borrowed voters come from the hubs**, selected by a hash of the site's name. The cost is that a fleet with one hub puts both borrowed voters there.
 

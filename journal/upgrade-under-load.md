@@ -8,7 +8,7 @@ Two figures did not fit. The median upgrade took 19 to 46 s, although a start ne
 
 The slow starts began during partitions. Each start then killed the old process, and reloaded the whole nftables ruleset under one mutex. A reload took about 0.1 s, and 40 upgrades a second queued up. The next change of the partition waited in the same queue. In two histories, the heal at 74 s took **47 and 57 s**, and two later changes took 70 and 80 s. So the split lasted about four times as long as the preset states, while hundreds of hosts were down. Runs on several machines reload no rules at a start.
 
-The firewall now reloads only rules that have changed, which is when a new host joins. `TestOnlyANewHostReloadsTheRulesOfAPartition` fails without that. The preset is unchanged. Earlier runs of it on one machine had the same fault; see [K17](bug-k17-refusals-under-overload.md).
+The firewall now reloads only rules that have changed, which is when a new host joins. `TestOnlyANewHostReloadsTheRulesOfAPartition` fails without that. The preset is unchanged. Earlier runs of it on one machine had the same fault; see [K17](bugs/k17-refusals-under-overload.md).
 
 ## Runs
 
@@ -22,7 +22,7 @@ All shared their cores with test suites, so only the verdicts are comparable. No
 | 560, 10 | 4c224661 | 50045f98 | **42** | **4.5** | 7.7, 6.6, 4.6 |
 | 120, 5 | The same executable | 50045f98 | 0 | 1.2 | 2.1, 4.6, 4.0 |
 
-Every refusal of over 2 s was in the first burst, on saturated cores. That is [N457](bug-n457-burst-after-a-restart.md). The third and fifth runs repeat the first two, one at a time. They probably passed because of that spare processor time, and not because of a change. With 560 hosts an upgrade took a median of 0.7 s, and at most 3.3 s. The preset has not been repeated with 1,800.
+Every refusal of over 2 s was in the first burst, on saturated cores. That is [N457](bugs/n457-burst-after-a-restart.md). The third and fifth runs repeat the first two, one at a time. They probably passed because of that spare processor time, and not because of a change. With 560 hosts an upgrade took a median of 0.7 s, and at most 3.3 s. The preset has not been repeated with 1,800.
 
 ## The start of a daemon
 

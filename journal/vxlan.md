@@ -37,7 +37,7 @@ The interface still has a link-local address, because a loose reverse path filte
 
 ## Two hosts that disagree
 
-One host may tunnel while the other sends directly: during a switch of modes, with different netmasks, or when a previous owner relays. A strict `rp_filter` drops the direct packet. Gossiping each host's mode would not cover the relay, and would add a field to the member table. So the daemon loosens the filter on its uplinks and applies the strict test in nftables to all other sources. The value 3 marks its change, as 2 does [for forwarding](bug-k23-silent-traffic-loss.md).
+One host may tunnel while the other sends directly: during a switch of modes, with different netmasks, or when a previous owner relays. A strict `rp_filter` drops the direct packet. Gossiping each host's mode would not cover the relay, and would add a field to the member table. So the daemon loosens the filter on its uplinks and applies the strict test in nftables to all other sources. The value 3 marks its change, as 2 does [for forwarding](bugs/k23-silent-traffic-loss.md).
 
 The cost of not gossiping is the setting `accept-vxlan`: a switch from BGP takes two passes.
 

@@ -31,7 +31,7 @@ Two more changes were not measured separately. A keeper appends a change count a
 | `mass-failure`, 400 daemons on 6 cores, seed 8401, one run each | Needless refusals | Slowest, s | Frames/s | CPU, % |
 |---|---|---|---|---|
 | Before | 1,333 | 6.8 | 103 | 1.25 |
-| The timers, sockets and heartbeats, with [N443](bug-n443-start-behind-peers.md) | 0 | 1.6 | 34 | 0.84 |
+| The timers, sockets and heartbeats, with [N443](bugs/n443-start-behind-peers.md) | 0 | 1.6 | 34 | 0.84 |
 | The same with the address history, later, under more load from other programs | 534 | 2.9 | 48 | 1.11 |
 | Also the new refill, rounds and waves | 0 | 1.6 | 24 | 0.76 |
 | Also a stabler tree, random snapshot thresholds, and the rest of this page | 1 | 2.002 | 22 | 0.66 |

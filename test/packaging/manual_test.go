@@ -145,3 +145,15 @@ func TestRunbookDerivesNoEvidenceFromAMemberList(t *testing.T) {
 	require.Contains(t, runbook, "ringlet recover --inventory-command")
 	require.NotRegexp(t, `(ringlet members|kubectl get nodes?)( +-[-\w=]+( +\w+)?)* *[|>)]`, runbook)
 }
+
+func TestJournalIndexListsEveryDecision(t *testing.T) {
+	paths, err := filepath.Glob(getSourcePath(t, "journal/*.md"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	links := parsePage(t, getSourcePath(t, "journal/README.md")).links
+	for _, path := range paths {
+		if name := filepath.Base(path); name != "README.md" {
+			assert.Contains(t, links, name)
+		}
+	}
+}

@@ -1,19 +1,0 @@
-# N340: a restarted host collects free space during a slow descriptor search
-
-**Found by.** A model that acted as a tester of the fix of [N336](bug-n336-refill-during-first-scan.md), on real daemons. It is a regression: a80d4a5 does not have it.
-
-**Symptom.** An idle host with 300,000 or more open descriptors owned 128 to 242 of 256 addresses after its restart, instead of 64. If it was then cut off, its peer refused starts.
-
-**Cause.** The first scan waits only 200 ms for the search, and then ends as complete. Gated addresses no longer count toward the low watermark from then on, but the replayed releases that no scan had seen stay gated until the search ends. Each grant of them causes another order.
-
-**Fix.** Each scan records the replayed releases that still wait for the search. Those that the host owns count toward its low watermark.
-
-Starts still ordered space, and a second tester saw a host with two starts a second collect 249 addresses. From cluster version 4 the log records that a release has passed the gate, and so has had its search. If the host has given such an address away, it now waits only for the first scan. Exempting the owned ones too was undone: it widened [N186](bug-n186-slow-holder-search.md) for an address that was configured again after its pass.
-
-**Test.** `TestIdleHostCollectsNoSpaceDuringASlowDescriptorSearch`. Without the fix, the host owns 224 addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearch`, `TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart`, and the mutation `restart-skips-holder-search`.
-
-**Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off.
-
-**Still open.** Below cluster version 4, the log is the same whether or not a release has had its search. Passing it could give a duplicate, and ordering nothing would refuse starts beside free addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4` is expected to fail.
-
-**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](minimum-cluster-version.md)). The bug needs releases that were logged below that version, and that no snapshot has dropped. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchAfterAMigration` replaces the expected failure.

@@ -1,0 +1,17 @@
+# N414: Docker accepted a reserved `--aux-address` that a container had (partly open)
+
+**Found by.** A model that acted as a tester of the fix of [N342](n342-interrupted-unreserve.md), with a real dockerd. a80d4a5 has the bug too.
+
+**Symptom.** `reserve` had named a container with the address, or had exited with 2 because the owner was cut off. The creation of a network with that `--aux-address` then succeeded.
+
+**Cause.** The driver made no lookup for an address that the local plan reserved.
+
+**Fix.** It makes the lookup, and refuses if a container has the address.
+
+**What remains, and why.** It accepts the address if the owner does not answer. The host then has the same inputs whether or not a container has it. A refusal would keep every new host from creating its network for a whole split.
+
+The first version also refused a local Docker allocation without a name or from another engine, which failed two tests with a real dockerd. That can be a former auxiliary address, so it is accepted. Collection names a container's allocation after a second.
+
+**Tests.** `TestReservedAuxiliaryAddressOfAContainerIsRefused`. `TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused` is expected to fail.
+
+**Cost.** One lookup per reserved address of a new network.

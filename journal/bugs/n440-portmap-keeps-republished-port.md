@@ -1,0 +1,13 @@
+# N440: a mapping of `portmap` precedes a later one of `ringlet-veth`
+
+**Open.** A container that commit 4c224661 attached, or one with `portmap` in its chain, keeps its host port when a later container publishes the same one. The later container gets it when the earlier one stops. Between two containers of 4c224661 the earlier one keeps it too, as a run of that commit's plugin showed.
+
+**Cause.** `portmap`'s rules have the NAT priority -100, and [Ringlet's](../port-mappings.md) -99.
+
+| Option, none built | Why not |
+|---|---|
+| Priority -101 | It also precedes kube-proxy, so a pod's host port could take a Service's traffic. That was CVE-2019-9946 in `portmap`. |
+| Delete the earlier mapping | It takes the port from a running container for good, also after the later one has stopped. |
+| A second pair of base chains at -101, for only the ports that `portmap` has | Correct. But each ADD with a port would list and decode the port matches of `portmap`'s three backends, on a path that barely meets its latency target. |
+
+**Test.** `TestLaterContainerTakesAHostPortFromPortmap` is an expected failure.
