@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/stall"
 	"ringlet/internal/platform/wakeup"
 )
 
@@ -39,16 +40,17 @@ type arrivalClock struct {
 	startProbe   func()
 	runningCount atomic.Int32
 
-	mutex      sync.Mutex
-	isProbing  bool
-	pausedTime time.Duration
+	mutex sync.Mutex
+	// pauses has a heartbeat for each reading. It is enabled while the probe runs.
+	pauses stall.Detector
 	// These are times of this clock.
-	lastReadingTime, lastRequestTime, probeDueTime, earliestArrival, minArrival time.Duration
+	lastRequestTime, probeDueTime, earliestArrival, minArrival time.Duration
 }
 
 func newArrivalClock() *arrivalClock {
 	origin := time.Now()
 	c := &arrivalClock{getSystemTime: func() time.Duration { return time.Since(origin) }}
+	c.pauses.MinGap = api.RequestTimeout
 	c.startProbe = func() {
 		wakeup.AfterFunc(probeInterval, func() {
 			go func() {
@@ -68,23 +70,24 @@ func (c *arrivalClock) readWhileIdle(ctx context.Context) {
 }
 
 func (c *arrivalClock) readTimeLocked() time.Duration {
-	now := c.getSystemTime() - c.pausedTime
-	gap := now - c.lastReadingTime
-	if c.isProbing && gap >= api.RequestTimeout {
-		c.pausedTime += gap
-	} else if c.lastReadingTime = now; gap > maxUnreadTime {
+	systemTime := c.getSystemTime()
+	gap := c.pauses.MeasureGap(systemTime)
+	pause := c.pauses.RecordHeartbeat(systemTime)
+	now := c.pauses.GetActiveTime()
+	if pause == 0 && gap > maxUnreadTime {
 		c.minArrival = now - maxUnreadTime
 	}
 	if delay := gap - idleReadInterval; delay > probeInterval && delay < api.RequestTimeout {
 		c.startProbingLocked(now - delay)
 	}
-	return c.lastReadingTime
+	return now
 }
 
 // startProbingLocked does nothing unless the server is idle.
 func (c *arrivalClock) startProbingLocked(earliestArrival time.Duration) {
-	if !c.isProbing {
-		c.isProbing, c.earliestArrival, c.probeDueTime = true, earliestArrival, c.lastReadingTime+probeInterval
+	if !c.pauses.IsEnabled {
+		c.pauses.IsEnabled = true
+		c.earliestArrival, c.probeDueTime = earliestArrival, c.pauses.GetActiveTime()+probeInterval
 		c.startProbe()
 	}
 }
@@ -94,7 +97,7 @@ func (c *arrivalClock) readTime() (now, pausedTime time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now = c.readTimeLocked()
-	return now, c.pausedTime
+	return now, c.pauses.GetTotalStall()
 }
 
 // estimateArrival returns the earliest time at which the input that was just read can have arrived.
@@ -127,7 +130,8 @@ func (c *arrivalClock) completeProbe() {
 	now := c.readTimeLocked()
 	isLate, hasRecentRequest := now-c.probeDueTime > probeInterval/2, now-c.lastRequestTime < probeInterval/2
 	c.earliestArrival, c.probeDueTime = min(c.probeDueTime, now), now+probeInterval
-	if c.isProbing = c.runningCount.Load() > 0 || isLate || hasRecentRequest; c.isProbing {
+	c.pauses.IsEnabled = c.runningCount.Load() > 0 || isLate || hasRecentRequest
+	if c.pauses.IsEnabled {
 		c.startProbe()
 	}
 }

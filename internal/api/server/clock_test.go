@@ -31,7 +31,7 @@ func TestARequestArrivedAfterTheLastProbeWasDue(t *testing.T) {
 
 	advance(probeInterval)
 	clock.completeProbe()
-	require.False(t, clock.isProbing, "an idle server must not probe")
+	require.False(t, clock.pauses.IsEnabled, "an idle server must not probe")
 }
 
 func TestTheClockOmitsAPauseButNotStarvation(t *testing.T) {
@@ -144,9 +144,9 @@ func TestProbingContinuesAfterALateProbeOrARecentRequest(t *testing.T) {
 	clock.estimateArrival()
 	advance(2 * probeInterval)
 	clock.completeProbe()
-	require.True(t, clock.isProbing, "the probe was late")
+	require.True(t, clock.pauses.IsEnabled, "the probe was late")
 	advance(probeInterval)
 	clock.estimateArrival()
 	clock.completeProbe()
-	require.True(t, clock.isProbing, "a request has just arrived")
+	require.True(t, clock.pauses.IsEnabled, "a request has just arrived")
 }

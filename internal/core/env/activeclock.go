@@ -1,6 +1,10 @@
 package env
 
-import "time"
+import (
+	"time"
+
+	"ringlet/internal/core/stall"
+)
 
 const (
 	activityCheckInterval = 100 * time.Millisecond
@@ -18,15 +22,15 @@ type ActiveClock struct {
 	awaitOutput func(done func(error))
 	checkTask   *Task
 
-	isMonitoring bool
-	// monitorEnd is a result of Now, and checkedAt a loop time.
-	monitorEnd, checkedAt    time.Duration
-	totalStall, longestStall time.Duration
+	// stalls has a heartbeat for each successful check.
+	stalls stall.Detector
+	// monitorEnd is a result of Now.
+	monitorEnd, longestStall time.Duration
 }
 
 // NewActiveClock returns an idle clock. awaitOutput must succeed once no frame waits for the disk.
 func NewActiveClock(loop Loop, awaitOutput func(done func(error))) *ActiveClock {
-	c := &ActiveClock{loop: loop, awaitOutput: awaitOutput}
+	c := &ActiveClock{loop: loop, awaitOutput: awaitOutput, stalls: stall.Detector{MinGap: maxCheckGap, ExpectedGap: maxCheckGap}}
 	c.checkTask = NewTask(loop, func() { c.awaitOutput(c.finishCheck) })
 	return c
 }
@@ -34,30 +38,26 @@ func NewActiveClock(loop Loop, awaitOutput func(done func(error))) *ActiveClock 
 // MonitorStalls makes the clock omit stalls until Now has advanced by duration.
 func (c *ActiveClock) MonitorStalls(duration time.Duration) {
 	c.monitorEnd = max(c.monitorEnd, c.Now()+duration)
-	if !c.isMonitoring {
-		c.isMonitoring, c.checkedAt = true, c.loop.Now()
+	if !c.stalls.IsEnabled {
+		c.stalls.RecordHeartbeat(c.loop.Now())
+		c.stalls.IsEnabled = true
 		c.checkTask.Reschedule(activityCheckInterval)
 	}
 }
 
 // Now returns the loop time without the stalls. It can decrease.
 func (c *ActiveClock) Now() time.Duration {
-	stall := c.measureStall()
-	return c.loop.Now() - c.totalStall - stall - min(max(c.longestStall, stall), maxRecoveryTime)
-}
-
-func (c *ActiveClock) measureStall() time.Duration {
-	if !c.isMonitoring {
-		return 0
-	}
-	return max(0, c.loop.Now()-c.checkedAt-maxCheckGap)
+	now := c.loop.Now()
+	current := c.stalls.MeasureStall(now)
+	return now - c.stalls.GetTotalStall() - current - min(max(c.longestStall, current), maxRecoveryTime)
 }
 
 func (c *ActiveClock) finishCheck(err error) {
-	if stall := c.measureStall(); err == nil {
-		c.checkedAt, c.totalStall, c.longestStall = c.loop.Now(), c.totalStall+stall, max(c.longestStall, stall)
+	if err == nil {
+		c.longestStall = max(c.longestStall, c.stalls.RecordHeartbeat(c.loop.Now()))
 	}
-	if c.isMonitoring = err != nil || c.Now() < c.monitorEnd; c.isMonitoring {
+	c.stalls.IsEnabled = err != nil || c.Now() < c.monitorEnd
+	if c.stalls.IsEnabled {
 		c.checkTask.Reschedule(activityCheckInterval)
 	}
 }

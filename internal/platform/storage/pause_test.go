@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -20,7 +21,8 @@ func TestPauseDuringACommitIsNoStall(t *testing.T) {
 
 		// In a pause the clock advances, and no goroutine reads it.
 		store.writerTimer.mutex.Lock()
-		store.writerTimer.readingTime = store.writerTimer.readingTime.Add(-2 * testStallTimeout)
+		store.writerTimer.pauses.RecordHeartbeat(wakeup.ReadClock() - 2*testStallTimeout)
+		store.writerTimer.startedAt -= 2 * testStallTimeout
 		store.writerTimer.mutex.Unlock()
 		require.NoError(t, store.Err())
 		require.Equal(t, time.Millisecond, store.GetWriteTime())

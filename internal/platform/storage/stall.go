@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlet/internal/core/stall"
 	"ringlet/internal/platform/wakeup"
 )
 
@@ -16,7 +17,8 @@ const (
 	StallTimeout = 1500 * time.Millisecond
 	// healthInterval is the time between MonitorHealth's checks of a busy or failed store.
 	healthInterval = 100 * time.Millisecond
-	maxReadingGap  = 3 * healthInterval
+	// minPauseGap is the gap between two readings of a monitored timer that shows a pause of the process.
+	minPauseGap = 3 * healthInterval
 )
 
 // ErrStalled reports a write or sync that has neither succeeded nor failed in time.
@@ -25,50 +27,51 @@ var ErrStalled = errors.New("timeout")
 // operationTimer measures a series of disk operations that never overlap.
 type operationTimer struct {
 	mutex sync.Mutex
-	// readingTime is that of the last reading of the clock. It is zero between operations.
-	readingTime            time.Time
-	runningTime, totalTime time.Duration
-	// isMonitored means that MonitorHealth reads the timer every healthInterval. A
-	// much longer gap is then a time in which the process did not run, and does not count.
-	isMonitored bool
+	// pauses has a heartbeat for each reading. It is enabled while MonitorHealth reads the timer every healthInterval.
+	pauses    stall.Detector
+	isRunning bool
+	// startedAt is a result of readClockLocked. endedTime is the total duration of the ended operations.
+	startedAt, endedTime time.Duration
 }
 
 func (t *operationTimer) beginOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.readingTime = time.Now()
+	t.isRunning, t.startedAt = true, t.readClockLocked()
 }
 
 func (t *operationTimer) endOperation() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.readClockLocked()
-	t.readingTime, t.runningTime = time.Time{}, 0
+	t.endedTime += t.measureRunningTimeLocked()
+	t.isRunning = false
 }
 
-func (t *operationTimer) readClockLocked() {
-	if t.readingTime.IsZero() {
-		return
+// readClockLocked returns the time without the pauses of the process.
+func (t *operationTimer) readClockLocked() time.Duration {
+	t.pauses.RecordHeartbeat(wakeup.ReadClock())
+	return t.pauses.GetActiveTime()
+}
+
+func (t *operationTimer) measureRunningTimeLocked() time.Duration {
+	if !t.isRunning {
+		return 0
 	}
-	gap := time.Since(t.readingTime)
-	t.readingTime = t.readingTime.Add(gap)
-	if gap <= maxReadingGap || !t.isMonitored {
-		t.runningTime, t.totalTime = t.runningTime+gap, t.totalTime+gap
-	}
+	return t.readClockLocked() - t.startedAt
 }
 
 // getDurations returns the duration of the running operation, or 0, and that of all operations.
 func (t *operationTimer) getDurations() (running, total time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.readClockLocked()
-	return t.runningTime, t.totalTime
+	running = t.measureRunningTimeLocked()
+	return running, t.endedTime + running
 }
 
 func (s *Store) setMonitored(isMonitored bool) {
 	for _, timer := range []*operationTimer{&s.writerTimer, &s.markerSyncTimer} {
 		timer.mutex.Lock()
-		timer.isMonitored = isMonitored
+		timer.pauses.MinGap, timer.pauses.IsEnabled = minPauseGap, isMonitored
 		timer.mutex.Unlock()
 	}
 }

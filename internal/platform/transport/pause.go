@@ -2,16 +2,22 @@ package transport
 
 import (
 	"sync"
-	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/stall"
 	"ringlet/internal/platform/wakeup"
 )
 
-// pauseDetector recognizes a pause of this process by a late heartbeat.
-type pauseDetector struct {
-	mutex       sync.Mutex
-	heartbeatAt time.Time
+// heartbeatMonitor recognizes a pause of this process by a late heartbeat.
+type heartbeatMonitor struct {
+	mutex sync.Mutex
+	stall.Detector
+}
+
+// startPauseDetection must precede the transport's goroutines.
+func (t *Transport) startPauseDetection() {
+	t.pauses.RecordHeartbeat(wakeup.ReadClock())
+	t.pauses.MinGap, t.pauses.IsEnabled = env.MinPauseDuration, true
 }
 
 // detectPause posts each pause once. Whichever goroutine runs first after the
@@ -19,15 +25,15 @@ type pauseDetector struct {
 func (t *Transport) detectPause(isTick bool) {
 	t.pauses.mutex.Lock()
 	defer t.pauses.mutex.Unlock()
-	elapsed := time.Since(t.pauses.heartbeatAt)
-	wasPaused := elapsed >= env.MinPauseDuration
-	if wasPaused || (isTick && elapsed >= env.HeartbeatInterval-wakeup.TickInterval/2) {
-		t.pauses.heartbeatAt = t.pauses.heartbeatAt.Add(elapsed)
+	now := wakeup.ReadClock()
+	pause := t.pauses.MeasureStall(now)
+	if pause > 0 || (isTick && t.pauses.MeasureGap(now) >= env.HeartbeatInterval-wakeup.TickInterval/2) {
+		t.pauses.RecordHeartbeat(now)
 	}
-	if wasPaused {
+	if pause > 0 {
 		t.config.Loop.Post(func() {
 			if t.lifetime.Err() == nil {
-				t.handler.HandleLocalPause(elapsed)
+				t.handler.HandleLocalPause(pause)
 			}
 		})
 	}

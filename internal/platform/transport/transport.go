@@ -61,7 +61,7 @@ type Transport struct {
 	handler   Handler
 	getSite   func(env.LinkID) string
 	traffic   trafficCounter
-	pauses    pauseDetector
+	pauses    heartbeatMonitor
 
 	handshakeLimit computeLimit
 
@@ -96,7 +96,8 @@ func (t *Transport) Address() net.Addr { return t.listener.Addr() }
 // Start begins to accept connections, and releases the dials that have preceded it. getSite runs
 // on the event loop and returns the site of a link's peer, or "" while that is unknown.
 func (t *Transport) Start(handler Handler, getSite func(env.LinkID) string) {
-	t.handler, t.getSite, t.pauses.heartbeatAt = handler, getSite, time.Now()
+	t.handler, t.getSite = handler, getSite
+	t.startPauseDetection()
 	close(t.started)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.sendHeartbeats)

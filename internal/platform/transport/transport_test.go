@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/wakeup"
 )
 
 const eventTimeout = 30 * time.Second
@@ -320,7 +321,7 @@ func TestPauseIsReportedOnceBeforeTheFramesAfterIt(t *testing.T) {
 	client, server := startHost(t, "127.0.0.2", skipSync, oldKey), startHost(t, "127.0.0.3", skipSync, oldKey)
 	outbound, _ := connectHosts(t, client, server)
 	server.pauses.mutex.Lock()
-	server.pauses.heartbeatAt = time.Now().Add(-time.Minute)
+	server.pauses.RecordHeartbeat(wakeup.ReadClock() - time.Minute)
 	server.pauses.mutex.Unlock()
 	client.Send(outbound, []byte("first"), 0)
 	client.Send(outbound, []byte("second"), 0)

@@ -58,6 +58,9 @@ func AwaitTick(ctx context.Context, interval time.Duration) bool {
 	}
 }
 
+// ReadClock returns the monotonic time since the process started, including its pauses.
+func ReadClock() time.Duration { return time.Since(origin) }
+
 // CountTicks returns the number of multiples of TickInterval that have passed.
 func CountTicks() int64 { return int64(time.Since(origin) / TickInterval) }
 
