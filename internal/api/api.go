@@ -86,6 +86,8 @@ type AllocationRequest struct {
 	IsImported bool `json:"imported,omitempty"`
 	// PodUID comes from the header of package poduid.
 	PodUID string `json:"-"`
+	// IsTimed is set by TimingHeader.
+	IsTimed bool `json:"-"`
 	Attributes
 }
 
@@ -132,6 +134,19 @@ type Allocation struct {
 	Attributes
 	// Waited means that the request had to wait for admission or for a peer.
 	Waited bool `json:"waited,omitempty"`
+	// Timing is set only if the request had TimingHeader.
+	Timing *Timing `json:"timing,omitempty"`
+}
+
+// TimingHeader, with any value, requests the Timing of an allocation. Older daemons ignore it.
+const TimingHeader = "Ringlet-Timing"
+
+// Timing divides the daemon's time for one allocation. The rest of the total was spent on a processor, or waiting for one.
+type Timing struct {
+	TotalMicroseconds int64 `json:"total_us"`
+	DiskMicroseconds  int64 `json:"disk_us"`
+	GateMicroseconds  int64 `json:"gate_us"`
+	PeersMicroseconds int64 `json:"peers_us"`
 }
 
 // AllocationList is the reply of AllocationsPath, sorted by address.

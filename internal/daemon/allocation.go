@@ -85,6 +85,12 @@ func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller
 	i.runtimes.scanner.TrackNamespace(allocation.Namespace)
 	reply = view.DescribeAllocation(i.node.Allocator.Plan(), result.Allocation)
 	reply.Waited = result.HasWaited
+	if delays := result.Delays; body.IsTimed {
+		reply.Timing = &api.Timing{
+			TotalMicroseconds: delays.Total.Microseconds(), DiskMicroseconds: delays.Disk.Microseconds(),
+			GateMicroseconds: delays.Gate.Microseconds(), PeersMicroseconds: delays.Peers.Microseconds(),
+		}
+	}
 	return reply, nil
 }
 

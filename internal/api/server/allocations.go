@@ -77,6 +77,7 @@ func putAllocation(request *fasthttp.RequestCtx, service AllocationService, id s
 	if podUID := request.Request.Header.Peek(poduid.Header); poduid.IsValid(string(podUID)) {
 		body.PodUID = string(podUID)
 	}
+	body.IsTimed = len(request.Request.Header.Peek(api.TimingHeader)) > 0
 	allocation, err := service.Allocate(id, body, GetCaller(request))
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 )
 
 // LogRingChanges logs each merge at the debug level, as a list of first offset,
-// end offset, generation and counter. The testbed times convergence from these lines.
+// end offset, generation and counter, and whether a peer sent it. The testbed times convergence from these lines.
 func LogRingChanges(ctx context.Context, state *replica.Replica, logger *slog.Logger) {
 	if !logger.Enabled(ctx, slog.LevelDebug) {
 		return
@@ -19,7 +19,7 @@ func LogRingChanges(ctx context.Context, state *replica.Replica, logger *slog.Lo
 			records[index] = [4]uint32{record.First, record.End, record.Version.Generation, record.Version.Counter}
 		}
 		if len(records) > 0 {
-			logger.Debug("the ring changed", "records", records)
+			logger.Debug("the ring changed", "received", change.Source != replica.Local, "records", records)
 		}
 	})
 }
