@@ -94,6 +94,7 @@ type Report struct {
 	Lifecycle               LifecycleReport `json:"lifecycle"`
 	Resources               ResourceReport  `json:"resources"`
 	Machines                MachineReport   `json:"machines"`
+	Time                    TimeReport      `json:"time"`
 	Depots                  DepotReport     `json:"depots"`
 	Partitions              []Interval      `json:"partitions"`
 	RangeCounts             []RangeCount    `json:"range_counts"`
@@ -138,6 +139,7 @@ func CheckFiles(paths []string, options Options) (*Report, error) {
 	report.Lifecycle = r.measureLifecycle()
 	report.Resources = r.measureResources()
 	report.Machines = r.measureMachines()
+	report.Time = r.measureTime()
 	report.Depots = r.measureDepots()
 	report.Pools = r.measurePools()
 	report.Supply = r.measureSupply(holdings, report.Resources.Counters)

@@ -80,10 +80,12 @@ func (r *run) checkHeal(verdict *Verdict, partition partitionPeriod, connected I
 		report.IsObserved, report.Duration = true, max(0, agreedAt-heal.SentAt())
 	}
 	isTimed := r.wereRecordsTimed(Interval{partition.From, deadline})
+	// The verdict covers every key, because a destroyed author leaves no log.
+	_, transitDuration := r.measureRecordsInTransit(heal.At, false)
 	if isTimed {
-		report.RecordCount, report.RecordDuration = r.measureRecordsInTransit(heal.At)
+		report.RecordCount, report.RecordDuration = r.measureRecordsInTransit(heal.At, true)
 	}
-	haveRecordsArrived := isTimed && heal.At+report.RecordDuration <= min(deadline, connected.Until)
+	haveRecordsArrived := isTimed && heal.At+transitDuration <= min(deadline, connected.Until)
 	report.IsProven = report.IsObserved || haveRecordsArrived
 	if report.IsObserved || deadline > connected.Until {
 		return report
@@ -95,7 +97,7 @@ func (r *run) checkHeal(verdict *Verdict, partition partitionPeriod, connected I
 	switch {
 	case haveRecordsArrived || verdict.ViolationCount > previousCount:
 	case isTimed:
-		verdict.addViolation("disagreement: a record from before the heal at %v reached its last host no sooner than %v after it", heal.At, report.RecordDuration)
+		verdict.addViolation("disagreement: a record from before the heal at %v reached its last host no sooner than %v after it", heal.At, transitDuration)
 	default:
 		verdict.addViolation("unproven: no digest was seen on every host within %v of the heal at %v, and the ring records were not timed", history.ConvergenceDeadline, heal.At)
 	}
@@ -131,6 +133,12 @@ func (h *host) listDigests(start history.Microseconds) []digestObservation {
 // findAgreement returns the earliest time by which one digest had been seen on
 // every host that served without interruption since getStart, or never.
 func (r *run) findAgreement(getStart func(*host) history.Microseconds) history.Microseconds {
+	agreedAt, _ := r.findAgreementByHost(getStart)
+	return agreedAt
+}
+
+// findAgreementByHost also returns when each host first showed that digest.
+func (r *run) findAgreementByHost(getStart func(*host) history.Microseconds) (earliest history.Microseconds, agreedAtByHost map[*host]history.Microseconds) {
 	firstSeen := map[string]map[*host]history.Microseconds{}
 	for _, h := range r.hosts {
 		for _, observation := range slices.Backward(h.listDigests(getStart(h))) {
@@ -144,7 +152,7 @@ func (r *run) findAgreement(getStart func(*host) history.Microseconds) history.M
 			firstSeen[observation.digest][h] = seenAt
 		}
 	}
-	earliest := never
+	earliest = never
 	for _, seenAtByHost := range firstSeen {
 		latest := -never
 		for _, seenAt := range seenAtByHost {
@@ -155,10 +163,10 @@ func (r *run) findAgreement(getStart func(*host) history.Microseconds) history.M
 			return !isSeen && h.wasServing(Interval{getStart(h), max(latest, getStart(h))})
 		}
 		if latest < earliest && !slices.ContainsFunc(r.hosts, isMissing) {
-			earliest = latest
+			earliest, agreedAtByHost = latest, seenAtByHost
 		}
 	}
-	return earliest
+	return earliest, agreedAtByHost
 }
 
 // checkDigestDisagreement looks for two hosts that served throughout period and,

@@ -12,14 +12,22 @@ type recordKey struct {
 	version uint64
 }
 
+// propagation runs from the first appearance of a record until the last host had it.
+type propagation struct {
+	Interval
+	// isAuthored is false for a key that only receivers logged, such as the remainder of a
+	// split range in a joiner's pull. Such a key seems to spread as slowly as joiners appear.
+	isAuthored bool
+}
+
 // addArrivals merges the arrivals of one machine.
 func (r *run) addArrivals(arrivals []history.Arrival) {
 	for _, arrival := range arrivals {
-		key, period := recordKey{arrival.Offset, arrival.Version}, Interval{arrival.First, arrival.Last}
+		key, merged := recordKey{arrival.Offset, arrival.Version}, propagation{Interval{arrival.First, arrival.Last}, !arrival.IsReceived}
 		if known, isKnown := r.propagations[key]; isKnown {
-			period = Interval{min(known.From, period.From), max(known.Until, period.Until)}
+			merged = propagation{Interval{min(known.From, merged.From), max(known.Until, merged.Until)}, known.isAuthored || merged.isAuthored}
 		}
-		r.propagations[key] = period
+		r.propagations[key] = merged
 	}
 }
 
@@ -31,7 +39,7 @@ func (r *run) wereRecordsTimed(period Interval) bool {
 		return false
 	}
 	for _, propagation := range r.propagations {
-		if period.overlapsInterval(propagation) {
+		if period.overlapsInterval(propagation.Interval) {
 			return true
 		}
 	}
@@ -40,20 +48,25 @@ func (r *run) wereRecordsTimed(period Interval) bool {
 
 // measureRecordsInTransit returns the number of records that existed at time at but
 // had not reached every host, and how much later the last of them had.
-func (r *run) measureRecordsInTransit(at history.Microseconds) (count int, duration history.Microseconds) {
+func (r *run) measureRecordsInTransit(at history.Microseconds, isOnlyAuthored bool) (count int, duration history.Microseconds) {
 	for _, propagation := range r.propagations {
-		if propagation.overlapsInterval(Interval{at, at}) {
+		if propagation.overlapsInterval(Interval{at, at}) && (propagation.isAuthored || !isOnlyAuthored) {
 			count, duration = count+1, max(duration, propagation.Until-at)
 		}
 	}
 	return count, duration
 }
 
-// measurePropagation times each record that no partition delayed, from its creation.
+// isUndisturbed reports whether an author logged the record, and no partition delayed it.
+func (r *run) isUndisturbed(record propagation) bool {
+	return record.isAuthored && !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlapsInterval(record.Interval) })
+}
+
+// measurePropagation times each undisturbed record, from its creation.
 func (r *run) measurePropagation() Distribution {
 	var milliseconds []float64
 	for _, period := range r.propagations {
-		if !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlapsInterval(period) }) {
+		if r.isUndisturbed(period) {
 			milliseconds = append(milliseconds, (period.Until - period.From).Milliseconds())
 		}
 	}

@@ -17,6 +17,9 @@ type shard struct {
 	coldStart history.Record
 	outages   intervalSet
 	loads     []history.Record
+	// probes are those of the disk and of the round trip.
+	probes   []history.Record
+	arrivals []history.Arrival
 	// progress is the time before which every request that was sent is recorded.
 	progress history.Microseconds
 	// sampledAt is the last time at which a daemon of the machine answered a sample.
@@ -45,7 +48,7 @@ type run struct {
 	reservations []reservation
 	diskProbes   []history.Record
 	// propagations run from each ring record's creation to its arrival at the last host.
-	propagations    map[recordKey]Interval
+	propagations    map[recordKey]propagation
 	rangesByHash    map[string][]localapi.Range
 	hashByDigest    map[string]string
 	opCounts        map[string]int
@@ -61,7 +64,7 @@ func loadRun(paths []string, options Options) (*run, error) {
 	r := &run{
 		hostsByName: map[string]*host{}, rangesByHash: map[string][]localapi.Range{},
 		hashByDigest: map[string]string{}, opCounts: map[string]int{}, isMachineDestroyed: map[int]bool{},
-		propagations: map[recordKey]Interval{}, voterSetsBySite: map[string][]voterSet{},
+		propagations: map[recordKey]propagation{}, voterSetsBySite: map[string][]voterSet{},
 	}
 	for _, path := range paths {
 		if err := history.ReadFile(path, r.addRecord); err != nil {
@@ -157,11 +160,14 @@ func (r *run) addRecord(record history.Record) error {
 		current.endedAt, current.progress = record.At, never
 	case history.Propagation:
 		current.isTimed = len(record.Hosts) == 0
+		current.arrivals = append(current.arrivals, record.Arrivals...)
 		r.addArrivals(record.Arrivals)
 	case history.Voters:
 		r.addVoters(current, record)
 	case history.DiskProbe:
-		r.diskProbes = append(r.diskProbes, record)
+		r.diskProbes, current.probes = append(r.diskProbes, record), append(current.probes, record)
+	case history.RoundTripProbe:
+		current.probes = append(current.probes, record)
 	case trace.Partition, trace.Heal:
 		r.networkFaults = append(r.networkFaults, record)
 	case history.Reclaimed:

@@ -117,12 +117,30 @@ func (p *process) readUsage() (Usage, error) {
 	if _, err := fmt.Sscanf(memoryLines, "%d kB\nVmRSS: %d kB", &peakKibibytes, &residentKibibytes); err != nil {
 		return Usage{}, fmt.Errorf("parse the status of process %d: %w", p.pid, err)
 	}
+	cpuTime, err := p.readCPUTime()
+	return Usage{p.pid, residentKibibytes << 10, peakKibibytes << 10, cpuTime}, err
+}
+
+func (p *process) readCPUTime() (time.Duration, error) {
 	// /proc/PID/stat counts in 10 ms ticks, too coarse for an idle daemon. This
 	// is the ID that clock_getcpuclockid(3) returns, with nanosecond precision.
 	clockID := int32(^p.pid<<3 | 2)
 	var cpuTime unix.Timespec
 	if err := unix.ClockGettime(clockID, &cpuTime); err != nil {
-		return Usage{}, fmt.Errorf("read the CPU clock of process %d: %w", p.pid, err)
+		return 0, fmt.Errorf("read the CPU clock of process %d: %w", p.pid, err)
 	}
-	return Usage{p.pid, residentKibibytes << 10, peakKibibytes << 10, time.Duration(cpuTime.Nano())}, nil
+	return time.Duration(cpuTime.Nano()), nil
+}
+
+// ReadCPUTimes returns the CPU time of each local daemon that exists, by process ID.
+func (c *Cluster) ReadCPUTimes() map[int]time.Duration {
+	cpuTimes := map[int]time.Duration{}
+	for _, host := range c.Hosts() {
+		if daemon := host.process.Load(); daemon != nil {
+			if cpuTime, err := daemon.readCPUTime(); err == nil {
+				cpuTimes[daemon.pid] = cpuTime
+			}
+		}
+	}
+	return cpuTimes
 }

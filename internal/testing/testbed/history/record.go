@@ -69,7 +69,9 @@ const (
 	Crash trace.Op = "crash"
 	// DiskProbe holds SyncTimes.
 	DiskProbe trace.Op = "disk_probe"
-	// MachineLoad holds the CPUTicks of the machine during its Duration.
+	// RoundTripProbe holds the RoundTripTimes of TCP handshakes with other machines.
+	RoundTripProbe trace.Op = "round_trip_probe"
+	// MachineLoad holds the CPUTicks and the Activity of the machine during its Duration.
 	MachineLoad trace.Op = "machine_load"
 	// Progress asserts that each request sent before At has an earlier record.
 	Progress trace.Op = "progress"
@@ -116,6 +118,20 @@ type CPUTicks struct {
 	Steal int64 `json:"steal"`
 	// Driver is the time of the testbed's own process.
 	Driver int64 `json:"driver"`
+	// Daemons is the time of the daemons that ran at the end of the period.
+	Daemons int64 `json:"daemons,omitempty"`
+	// SoftIRQ is mostly the kernel's processing of packets.
+	SoftIRQ int64 `json:"soft_irq,omitempty"`
+}
+
+// Activity describes the whole machine. A field is 0 if the kernel does not provide it.
+type Activity struct {
+	// CPUPressure and IOPressure are the times in which some task waited for a processor, or for a disk.
+	CPUPressure int64 `json:"cpu_pressure_ms"`
+	IOPressure  int64 `json:"io_pressure_ms"`
+	// WrittenKibibytes went to all disks, and SentKibibytes to the busiest interface other than loopback.
+	WrittenKibibytes int64 `json:"written_kib"`
+	SentKibibytes    int64 `json:"sent_kib"`
 }
 
 // Arrival describes one ring record, by its first offset and its version.
@@ -126,6 +142,8 @@ type Arrival struct {
 	// last had it or a later one, or the end of the run if that never happened.
 	First Microseconds `json:"f"`
 	Last  Microseconds `json:"l"`
+	// IsReceived means that every host of the machine had the record from a peer, so none is its author.
+	IsReceived bool `json:"r,omitempty"`
 }
 
 // Record is one line of a history. Records are in order of completion.
@@ -166,11 +184,13 @@ type Detail struct {
 	GrantCount  int64                 `json:"grant_count,omitempty"`
 	Usage       Usage                 `json:"usage,omitzero"`
 	CPUTicks    CPUTicks              `json:"cpu_ticks,omitzero"`
+	Activity    Activity              `json:"activity,omitzero"`
 	Allocations []localapi.Allocation `json:"allocations,omitempty"`
 	Ranges      []localapi.Range      `json:"ranges,omitempty"`
 	// RingHash is computed by the testbed from the ranges that the host returned.
-	RingHash  string         `json:"ring_hash,omitempty"`
-	SyncTimes []Microseconds `json:"sync_times_us,omitempty"`
+	RingHash       string         `json:"ring_hash,omitempty"`
+	SyncTimes      []Microseconds `json:"sync_times_us,omitempty"`
+	RoundTripTimes []Microseconds `json:"round_trip_times_us,omitempty"`
 }
 
 // SentAt returns when the action began.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"slices"
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fastjson"
@@ -50,6 +51,26 @@ type Reply struct {
 	// Waited is set if the daemon had to wait for a peer.
 	Waited  bool   `json:"waited,omitempty"`
 	Message string `json:"message,omitempty"`
+	// Timing is zero unless the request passed through RequestTiming, and the daemon supports that.
+	Timing Timing `json:"timing_us,omitzero"`
+}
+
+// Timing is the daemon's own account of an allocation, in microseconds. An array keeps histories small.
+type Timing [4]int32
+
+// The indexes of a Timing. The other parts are included in the total.
+const (
+	TotalTime = iota
+	DiskTime
+	GateTime
+	PeersTime
+)
+
+var timingKeys = [len(Timing{})]string{"total_us", "disk_us", "gate_us", "peers_us"}
+
+// RequestTiming inserts the header that requests a Timing into one encoded allocation.
+func RequestTiming(request []byte) []byte {
+	return slices.Insert(request, bytes.IndexByte(request, '\n')+1, []byte("Ringlet-Timing: 1\r\n")...)
 }
 
 // AppendAllocation encodes a request for address, or for any address if it is not valid.
@@ -125,7 +146,11 @@ func decodeAllocation(response *fasthttp.Response) Reply {
 	if err != nil {
 		return describeMalformedReply(response)
 	}
-	return Reply{Outcome: OK, Address: address, Waited: body.GetBool("waited")}
+	reply := Reply{Outcome: OK, Address: address, Waited: body.GetBool("waited")}
+	for index, key := range timingKeys {
+		reply.Timing[index] = int32(body.GetInt("timing", key))
+	}
+	return reply
 }
 
 func decodeOutcome(response *fasthttp.Response, expectedStatus int) Reply {

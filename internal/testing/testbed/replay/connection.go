@@ -67,6 +67,9 @@ func (c *connection) sendRequest(request history.Record) bool {
 	default:
 		c.buffer = localapi.AppendAllocation(c.buffer[:0], request.Container, request.Claimed)
 	}
+	if request.Op == trace.Allocate {
+		c.buffer = localapi.RequestTiming(c.buffer)
+	}
 	// A write to a socket that the daemon has closed fails, so it is safe to repeat.
 	isSent := (c.descriptor != closedDescriptor && c.writeBuffer()) || (c.openSocket() == nil && c.writeBuffer())
 	c.buffer = c.buffer[:0]

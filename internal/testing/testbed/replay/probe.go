@@ -3,12 +3,17 @@ package replay
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/testing/testbed/history"
+	"ringlet/internal/testing/testbed/network"
 )
 
 const (
@@ -16,6 +21,7 @@ const (
 	// multiMachineProbeInterval keeps shards small.
 	multiMachineProbeInterval = 200 * time.Millisecond
 	probeBatchSize            = 25
+	roundTripTimeout          = time.Second
 	probeWriteBytes           = 64
 )
 
@@ -54,4 +60,30 @@ func (d *Driver) recordSyncTimes() (err error) {
 		d.writer.Append(record)
 	}
 	return nil
+}
+
+// probeRoundTrips times the refusal of a TCP connection by random other machines of the run. It dials
+// the port that is reserved for the first host's proxy, so only the remote kernel answers.
+func (d *Driver) probeRoundTrips() {
+	config := d.config.Cluster
+	others := slices.Delete(slices.Clone(config.Machines), config.MachineIndex, config.MachineIndex+1)
+	if len(others) == 0 || config.NetworkMode == network.ModeProxy {
+		return
+	}
+	dialer := net.Dialer{Timeout: roundTripTimeout}
+	for d.ctx.Err() == nil {
+		record := history.Record{Op: history.RoundTripProbe, At: d.clock.getElapsed(), Detail: &history.Detail{}}
+		for len(record.RoundTripTimes) < probeBatchSize && sleepFor(d.ctx, multiMachineProbeInterval) {
+			target := netip.AddrPortFrom(others[rand.IntN(len(others))].Address, config.BasePort+1)
+			start := d.clock.getElapsed()
+			connection, err := dialer.DialContext(d.ctx, "tcp", target.String())
+			if err == nil {
+				_ = connection.Close()
+			} else if errors.Is(err, unix.ECONNREFUSED) {
+				record.RoundTripTimes = append(record.RoundTripTimes, d.clock.getElapsed()-start)
+			}
+		}
+		record.Duration = d.clock.getElapsed() - record.At
+		d.writer.Append(record)
+	}
 }

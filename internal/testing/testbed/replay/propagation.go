@@ -18,6 +18,7 @@ const (
 	// ringChangeMessage is the message of the daemon's debug log line for a merge.
 	ringChangeMessage = "the ring changed"
 	recordsField      = `,"records":`
+	receivedField     = `"received":true`
 	droppedLinesText  = "log lines because the log destination is too slow"
 	arrivalBatchSize  = 1000
 	// maxLogDelay bounds the age of the log lines that a killed daemon has not yet written.
@@ -38,6 +39,8 @@ type uptime struct{ from, until history.Microseconds }
 type hostChanges struct {
 	changes []ringChange
 	uptimes []uptime
+	// authored holds the changes that did not come from a peer. Older daemons do not say, so it holds all of theirs.
+	authored []ringChange
 }
 
 // findUptimeEnd returns a time until which the host ran from start on, and logged every
@@ -68,7 +71,7 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 		if len(uptimes) == 0 {
 			return
 		}
-		changes, err := d.readRingChanges(host.daemon.Load().LogPath, stride)
+		changes, authored, err := d.readRingChanges(host.daemon.Load().LogPath, stride)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err != nil {
@@ -76,7 +79,7 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 			untimedNames = append(untimedNames, host.name)
 			return
 		}
-		hosts = append(hosts, hostChanges{changes, uptimes})
+		hosts = append(hosts, hostChanges{changes, uptimes, authored})
 	})
 	measureFrom := history.FromTraceTime(d.header.MeasureFrom)
 	arrivals := slices.DeleteFunc(listArrivals(hosts, d.clock.getElapsed()), func(arrival history.Arrival) bool {
@@ -91,7 +94,11 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 // listArrivals returns one arrival per distinct record. A record that a running host lacks arrives at now.
 func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arrival {
 	firstTimes := map[history.Arrival]history.Microseconds{}
+	isAuthored := map[history.Arrival]bool{}
 	for _, host := range hosts {
+		for _, change := range host.authored {
+			isAuthored[history.Arrival{Offset: change.first, Version: change.version}] = true
+		}
 		for _, change := range host.changes {
 			key := history.Arrival{Offset: change.first, Version: change.version}
 			if at, isKnown := firstTimes[key]; (!isKnown || change.at < at) && host.hasKept(change) {
@@ -101,7 +108,7 @@ func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arriv
 	}
 	var arrivals []history.Arrival
 	for arrival, at := range firstTimes {
-		arrival.First, arrival.Last = at, at
+		arrival.First, arrival.Last, arrival.IsReceived = at, at, !isAuthored[arrival]
 		arrivals = append(arrivals, arrival)
 	}
 	slices.SortFunc(arrivals, func(a, b history.Arrival) int {
@@ -126,13 +133,13 @@ func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arriv
 
 // readRingChanges parses a daemon's JSON log. Its times are on the wall clock.
 // It omits the changes that contain no multiple of stride.
-func (d *Driver) readRingChanges(logPath string, stride uint32) (changes []ringChange, err error) {
+func (d *Driver) readRingChanges(logPath string, stride uint32) (changes, authored []ringChange, err error) {
 	log, err := os.ReadFile(logPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if bytes.Contains(log, []byte(droppedLinesText)) {
-		return nil, fmt.Errorf("%s is incomplete", logPath)
+		return nil, nil, fmt.Errorf("%s is incomplete", logPath)
 	}
 	origin := time.Now().Add(-d.clock.getElapsed().Duration())
 	for line := range bytes.Lines(log) {
@@ -144,10 +151,14 @@ func (d *Driver) readRingChanges(logPath string, stride uint32) (changes []ringC
 			Time time.Time `json:"time"`
 		}
 		if json.Unmarshal(slices.Concat(header, []byte("}")), &entry) == nil {
+			previousCount := len(changes)
 			changes = appendRingChanges(changes, list, history.ToMicroseconds(entry.Time.Sub(origin)), stride)
+			if !bytes.Contains(header, []byte(receivedField)) {
+				authored = append(authored, changes[previousCount:]...)
+			}
 		}
 	}
-	return changes, nil
+	return changes, authored, nil
 }
 
 // appendRingChanges parses list, in which each record is "[FIRST,END,GENERATION,COUNTER]". A machine's

@@ -12,24 +12,24 @@ import (
 func TestLaterRecordCountsAsTheArrivalOfThoseThatItSupersedes(t *testing.T) {
 	always := []uptime{{0, math.MaxInt64}}
 	hosts := []hostChanges{
-		{[]ringChange{{at: 1, first: 8, end: 9, version: 2}, {at: 2, first: 0, end: 16, version: 3}, {at: 3, first: 20, end: 21, version: 2}}, always},
-		{[]ringChange{{at: 7, first: 0, end: 16, version: 3}}, always},
+		{[]ringChange{{at: 1, first: 8, end: 9, version: 2}, {at: 2, first: 0, end: 16, version: 3}, {at: 3, first: 20, end: 21, version: 2}}, always, []ringChange{{at: 1, first: 8, end: 9, version: 2}}},
+		{[]ringChange{{at: 7, first: 0, end: 16, version: 3}}, always, nil},
 	}
 	require.Equal(t, []history.Arrival{
-		{Offset: 0, Version: 3, First: 2, Last: 7},
+		{Offset: 0, Version: 3, First: 2, Last: 7, IsReceived: true},
 		{Offset: 8, Version: 2, First: 1, Last: 7},
-		{Offset: 20, Version: 2, First: 3, Last: 99},
+		{Offset: 20, Version: 2, First: 3, Last: 99, IsReceived: true},
 	}, listArrivals(hosts, 99))
 }
 
 func TestHostIsTimedOnlyWhileItRuns(t *testing.T) {
 	const second = history.Second
 	createChange := func(at history.Microseconds, offset uint32) ringChange { return ringChange{at, offset, offset + 1, 1} }
-	steady := hostChanges{[]ringChange{createChange(2*second, 0), createChange(12*second, 1)}, []uptime{{0, math.MaxInt64}}}
-	destroyed := hostChanges{[]ringChange{createChange(3*second, 2)}, []uptime{{0, 10 * second}}}
+	steady := hostChanges{[]ringChange{createChange(2*second, 0), createChange(12*second, 1)}, []uptime{{0, math.MaxInt64}}, nil}
+	destroyed := hostChanges{[]ringChange{createChange(3*second, 2)}, []uptime{{0, 10 * second}}, nil}
 	require.Equal(t, []history.Arrival{
-		{Offset: 0, Version: 1, First: 2 * second, Last: 10*second - maxLogDelay},
-		{Offset: 1, Version: 1, First: 12 * second, Last: 12 * second},
+		{Offset: 0, Version: 1, First: 2 * second, Last: 10*second - maxLogDelay, IsReceived: true},
+		{Offset: 1, Version: 1, First: 12 * second, Last: 12 * second, IsReceived: true},
 	}, listArrivals([]hostChanges{steady, destroyed}, 99*second))
 }
 

@@ -216,6 +216,7 @@ func (d *Driver) startCluster() error {
 		launchTime = time.Now()
 	}
 	initTime := time.Now()
+	loadBefore, loadErr := d.readMachineLoad()
 	if err := d.cluster.RunInit(ctx); err != nil {
 		return err
 	}
@@ -241,6 +242,9 @@ func (d *Driver) startCluster() error {
 	coldStart.SetTimes(d.clock.toOffset(initTime), d.clock.getElapsed())
 	d.writer.Append(history.Record{Op: history.Begin, At: coldStart.At, Detail: &history.Detail{Run: run}})
 	d.writer.Append(coldStart)
+	if loadErr == nil {
+		_, _ = d.recordMachineLoad(loadBefore) // sampleMachineLoad reports a failure
+	}
 	d.forEachHost(func(host *hostDriver) {
 		host.setState(running)
 		host.recordServing(ctx)
@@ -293,6 +297,7 @@ func (d *Driver) startObservers() {
 	}
 	if d.config.Cluster.IsMultiMachine() {
 		d.observers.Go(d.recordProgress)
+		d.observers.Go(d.probeRoundTrips)
 	}
 	if d.hasExternalPartitions() {
 		d.observers.Go(d.pollDigestsContinuously)

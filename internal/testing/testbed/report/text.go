@@ -54,6 +54,7 @@ func FormatText(result *checker.Report) string {
 	b.addDistribution("load of a depot's link, %", result.Depots.LinkLoadPercent)
 	b.addDistribution("links of a depot's host", result.Depots.LinksPerHost)
 	b.addMachines(result.Machines)
+	b.addTime(result)
 	b.addVerdicts(result)
 	return string(b.text)
 }
@@ -196,7 +197,7 @@ func (b *textBuilder) addMachines(machines checker.MachineReport) {
 	b.addDistribution("idle, %", machines.IdlePercent)
 	b.addDistribution("steal, %", machines.StealPercent)
 	b.addDistribution("driver, %", machines.DriverPercent)
-	b.addDistribution("not idle in the worst 5 s, %", machines.PeakBusyPercent)
+	b.addDistribution("not idle in the worst 1 s, %", machines.PeakBusyPercent)
 	b.addRow("outages", "%d", machines.OutageCount)
 }
 

@@ -101,6 +101,15 @@ type Header struct {
 	End    Milliseconds `json:"end_ms,omitempty"`
 	Bursts []Burst      `json:"bursts,omitempty"`
 	Depots Depots       `json:"depots,omitzero"`
+	// Phases name the periods of the load for the report. By default they are the warm-up and the measured phase.
+	Phases []Phase `json:"phases,omitempty"`
+}
+
+// Phase covers the events that are scheduled in [From, Until).
+type Phase struct {
+	Name  string       `json:"name"`
+	From  Milliseconds `json:"from_ms"`
+	Until Milliseconds `json:"until_ms"`
 }
 
 // Event is one request or fault.

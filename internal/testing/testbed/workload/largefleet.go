@@ -158,6 +158,12 @@ func (g *Generator) scheduleLargeFleetScript() {
 	g.scheduleTemporaryBurst(90*second, 115*second)
 	g.scheduleMassJoin(130*second, 190*second)
 	g.scheduleFill(135*second, 195*second, 0.92-stableShare)
+	g.header.Phases = []trace.Phase{
+		{Name: "warm-up", Until: 80_000},
+		{Name: "steady load", From: 80_000, Until: 90_000},
+		{Name: "burst", From: 90_000, Until: 90_000 + trace.ToMilliseconds(g.parameters.BurstDuration)},
+		{Name: "mass join", From: 130_000, Until: 190_000},
+	}
 }
 
 // scheduleLargeFleetFaultsScript adds a mass failure during the burst, and a split during the mass join.
