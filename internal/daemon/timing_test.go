@@ -13,7 +13,9 @@ import (
 
 func TestReplyHasTimingOnlyOnRequest(t *testing.T) {
 	host := startSingleHost(t, testCIDR)
-	socketClient := fasthttp.HostClient{Dial: func(string) (net.Conn, error) { return net.Dial("unix", api.GetSocketPath(host.Config.Storage.RuntimeDirectory)) }}
+	socketClient := fasthttp.HostClient{Dial: func(string) (net.Conn, error) {
+		return net.Dial("unix", api.GetSocketPath(host.Config.Storage.RuntimeDirectory))
+	}}
 	defer socketClient.CloseIdleConnections()
 	allocate := func(id, headerValue string) (allocation api.Allocation) {
 		var request fasthttp.Request
