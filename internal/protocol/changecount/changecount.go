@@ -43,9 +43,6 @@ type countReport struct {
 	// OwnCount is the sender's, and is not relayed while the link lasts.
 	OwnCount uint64       `cbor:"1,keyasint,omitempty"`
 	Relayed  countsByNode `cbor:"2,keyasint,omitempty"`
-	// Acknowledgers must answer with OwnCount as AcknowledgedCount.
-	Acknowledgers     []hostid.Node `cbor:"5,keyasint,omitempty"`
-	AcknowledgedCount uint64        `cbor:"6,keyasint,omitempty"`
 	fleetReport
 }
 
@@ -85,8 +82,6 @@ type Table struct {
 	ownCount *hoststate.Publisher[hostid.Node, struct{}]
 	relayed  *hoststate.Publisher[hostid.Node, uint64]
 	syncTask *env.Task
-
-	acknowledgements acknowledgements
 }
 
 // New returns a table that is idle until Start.
@@ -166,11 +161,7 @@ func (t *Table) sendOwnCount(count uint64, recipients []hostid.Node) {
 		t.fleet.scheduleOwnCount()
 		t.fleet.sendToNeighbors(countReport{OwnCount: count})
 	} else {
-		report := countReport{OwnCount: count}
-		if len(t.acknowledgements.held) > 0 {
-			report.Acknowledgers = t.host.ListKeepers()
-		}
-		t.sendReport(recipients, report)
+		t.sendReport(recipients, countReport{OwnCount: count})
 	}
 	t.host.HandleChange()
 }
@@ -206,7 +197,6 @@ func (t *Table) exchangeCounts(peer messaging.Peer) {
 
 func (t *Table) handleReport(from hostid.Node, message *countReport) error {
 	defer t.logRaisedCounts()
-	defer t.handleAcknowledgement(from, message)
 	if t.raiseCount(from, message.OwnCount) {
 		t.unrelayed[from] = true
 		t.relayIfUnlinked(from)

@@ -158,9 +158,6 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership.SetPlanSource(n.Planner.GetProposal)
 	n.Ownership = ownership.New(environment, n.Replica, n.Membership, n.Allocator)
 	n.Ownership.SetTransferHandler(n.ChangeCounts.PublishTransfer)
-	if changecount.AcknowledgementQuorum > 0 {
-		n.Ownership.AwaitKeepers = n.ChangeCounts.AwaitKeepers
-	}
 	host := &transfer.Host{Environment: &urgent, Network: network, State: n.Replica, Member: n.Membership, Owner: n.Ownership, Allocator: n.Allocator}
 	host.AwaitSync = func(done func(error)) {
 		sequence, found := environment.Log.FindOldestUnsynced()

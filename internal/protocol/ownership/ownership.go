@@ -40,9 +40,6 @@ type Membership interface {
 
 // Ownership keeps the allocator's adopted addresses consistent with the ring.
 type Ownership struct {
-	// AwaitKeepers, if not nil, calls write once a grant may be written.
-	AwaitKeepers func(write func())
-
 	environment *env.Environment
 	state       *replica.Replica
 	member      Membership

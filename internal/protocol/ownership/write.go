@@ -83,8 +83,6 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 		o.state.NumberRecords(records)
 		o.member.Export(records, func() { done(records) })
 		o.handleTransfer()
-	case o.AwaitKeepers != nil:
-		o.holdGrant(records, recipient, done)
 	default:
 		o.environment.Counters.Increment("ownership.grants_written")
 		o.writeRecords(records)
@@ -92,30 +90,6 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 		o.handleTransfer()
 	}
 	return addressCount
-}
-
-// holdGrant writes planned only after AwaitKeepers, because gossip would otherwise bring it to the recipient before.
-func (o *Ownership) holdGrant(planned ring.Records, recipient Recipient, done func(ring.Records)) {
-	for _, record := range planned {
-		o.adopted.AddSpan(record.Span)
-	}
-	o.AwaitKeepers(func() {
-		var records ring.Records
-		for _, record := range planned {
-			o.adopted.RemoveSpan(record.Span)
-			if !o.CanTransferTo(recipient) || o.NeedsExport(recipient) {
-				o.adoptSpan(record.Span)
-				continue
-			}
-			for _, write := range o.planWrites(record.Span) {
-				record.Span, record.Version, record.AuthorEpoch = write.span, o.computeNextVersion(write.highest, false), o.member.EligibleEpoch()
-				records = append(records, record)
-			}
-		}
-		o.writeRecords(records)
-		done(records)
-	})
-	o.handleTransfer()
 }
 
 // Coalesce rewrites adjacent adopted ranges as single records. It returns false
