@@ -1,9 +1,12 @@
 package simulator
 
-import "ringlet/internal/core/env"
+import (
+	"time"
 
-// queryFrameType is the first byte of the overlay's queries for epochs and records.
-const queryFrameType = 5
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/testing/simulator/clock"
+)
 
 // IgnoreQueries makes the running daemon answer no pull, as if it were overloaded.
 // Records that it has not pushed then leave it only inside messages.
@@ -14,8 +17,41 @@ func (h *Host) AnswerQueries() { h.transport.Handler = h.Node.Overlay }
 
 type queryFilter struct{ env.DialHandler }
 
-func (f queryFilter) HandleFrame(link env.LinkID, frame []byte) {
-	if frame[0] != queryFrameType {
-		f.DialHandler.HandleFrame(link, frame)
+func (f queryFilter) HandleFrame(id env.LinkID, frame []byte) {
+	if frame[0] != link.FrameQuery {
+		f.DialHandler.HandleFrame(id, frame)
+	}
+}
+
+// DelayPushes makes the running daemon handle each push and each wave after delay, as if it were
+// overloaded. Every link keeps the order of its frames, and none fails.
+func (h *Host) DelayPushes(delay time.Duration) {
+	h.transport.Handler = &pushDelayer{h.Node.Overlay, h.loop, delay, map[env.LinkID]time.Duration{}}
+}
+
+type pushDelayer struct {
+	env.DialHandler
+	loop  *clock.Loop
+	delay time.Duration
+	// heldUntil is the time at which each link's last delayed event is due.
+	heldUntil map[env.LinkID]time.Duration
+}
+
+func (d *pushDelayer) HandleFrame(id env.LinkID, frame []byte) {
+	if frame[0] == link.FramePush {
+		d.heldUntil[id] = d.loop.Now() + d.delay
+	}
+	d.runInOrder(id, func() { d.DialHandler.HandleFrame(id, frame) })
+}
+
+func (d *pushDelayer) HandleLinkDown(id env.LinkID, cause error) {
+	d.runInOrder(id, func() { d.DialHandler.HandleLinkDown(id, cause) })
+}
+
+func (d *pushDelayer) runInOrder(id env.LinkID, handleEvent func()) {
+	if due, found := d.heldUntil[id]; found && due >= d.loop.Now() {
+		d.loop.PostAfter(due-d.loop.Now(), handleEvent)
+	} else {
+		handleEvent()
 	}
 }
