@@ -52,6 +52,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Membership without floods](unicast-rounds.md)
 - [How quorum writes reach the voters](quorum-writes.md)
 - [Confirming a boot: why there is no boot round](boot-round.md)
+- [Confirming a boot on evidence instead of a timer](late-waves.md)
 - [New hosts without an operator](joiners.md)
 - [Evidence belongs to an identity](evidence-identity.md)
 - [Evidence that names a live host](mistaken-evidence.md)

@@ -46,7 +46,7 @@ With 360 hosts, the changes of a parent fell in all six runs, but the pulled rec
 - During the joins it did not hold for every host. Up to 7% of the hosts lacked a record after 5 s. The histories keep only each machine's first and last arrival, so the share may be 100 times lower.
 - In the mass failure it did not hold. In 3.4% of the pairs, no host of the machine had the record after 5 s.
 
-Late hosts form subtrees, so a host's witnesses can be late together. A witness that has had no wave for 8 s also reports an idle ring, which removes the wait. A duplicate still needs a restored image, the loss of every report of the count, and a daemon that starts within seconds of the grant. The run restored no image, so it did not test the rule. The rule is unchanged.
+Late hosts form subtrees, so a host's witnesses can be late together. A witness that has had no wave for 8 s also reports an idle ring, which removes the wait. A duplicate still needs a restored image, the loss of every report of the count, and a daemon that starts within seconds of the grant. The run restored no image, so it did not test the rule. The rule is unchanged. The simulator has since shown [that duplicate](bugs/n462-image-confirmed-while-waves-are-late.md), and [a later wave is no evidence](late-waves.md).
 
 ## Agreement after the heal took 20.8 s
 

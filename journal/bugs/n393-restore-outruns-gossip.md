@@ -24,7 +24,7 @@
 
 **Second fix.** The reports can be lost while the grant arrives: power fails between the two, the donor's event loop is late, or the network drops them. So a machine that has been up for under 10 s is confirmed no sooner than 1 s after the daemon's start. With every report dropped, 0 of 240 simulated images served, against 64 of 100. In a fleet with [slow waves](../boot-round.md#slow-waves) it also waits for an uptime of 5 s.
 
-**What remains, and why.** Gossip may take longer than the downtime and that wait. A slow recipient looks like a dead one, for which no start may wait. [A boot round](../boot-round.md) does not change that. Among 16,000 daemons, [some hosts lacked a record after 5 s](../record-spread-at-16000-hosts.md#the-wait-after-a-fast-boot) during a mass join and a mass failure.
+**What remains, and why.** Gossip may take longer than the downtime and that wait. A slow recipient looks like a dead one, for which no start may wait. [A boot round](../boot-round.md) does not change that. Among 16,000 daemons, [some hosts lacked a record after 5 s](../record-spread-at-16000-hosts.md#the-wait-after-a-fast-boot) during a mass join and a mass failure. That remainder is [N462](n462-image-confirmed-while-waves-are-late.md).
 
 **Tests.** `TestImageThatLacksATransferIsStaleBeforeGossipHasSpreadIt`, `TestImageThatLacksATransferIsStaleAlthoughNoNeighborGotItsCount`, `TestPowerLossDuringATransferNeverLooksLikeARestore`, `TestNoRebootBesideRunningPeersRefusesAStart`, two mutations, and the rule `send_count_with_transfer` of the model.
 
