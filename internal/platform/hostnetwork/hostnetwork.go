@@ -21,9 +21,14 @@ const maxDumpCount = 3
 // ReadNetwork is an overlap.Reader.
 func ReadNetwork(isRelevant func(route netip.Prefix) bool) (network overlap.Network) {
 	network.LacksIPv6 = !sysctl.IsIPv6Enabled()
-	network.Err = repeatDump(func() error { return addInterfaces(&network) })
-	if network.Err == nil && isRelevant != nil {
-		network.Err = repeatDump(func() error { return addRoutes(&network, isRelevant) })
+	// From Linux 6.9, only a dump of all families takes the RTNL mutex.
+	for _, family := range []int{netlink.FAMILY_V4, netlink.FAMILY_V6} {
+		if network.Err == nil {
+			network.Err = repeatDump(func() error { return addInterfaces(&network, family) })
+		}
+		if network.Err == nil && isRelevant != nil {
+			network.Err = repeatDump(func() error { return addRoutes(&network, family, isRelevant) })
+		}
 	}
 	return network
 }
@@ -39,8 +44,8 @@ func repeatDump(dump func() error) error {
 	return nil
 }
 
-func addInterfaces(network *overlap.Network) error {
-	addresses, err := netlink.AddrList(nil, netlink.FAMILY_ALL)
+func addInterfaces(network *overlap.Network, family int) error {
+	addresses, err := netlink.AddrList(nil, family)
 	for _, address := range addresses {
 		prefix, isValid := netipx.FromStdIPNet(address.IPNet)
 		if !isValid || !prefix.Addr().IsGlobalUnicast() {
@@ -61,9 +66,9 @@ func addInterfaces(network *overlap.Network) error {
 }
 
 // addRoutes reads every routing table.
-func addRoutes(network *overlap.Network, isRelevant func(netip.Prefix) bool) error {
+func addRoutes(network *overlap.Network, family int, isRelevant func(netip.Prefix) bool) error {
 	filter := &netlink.Route{Table: unix.RT_TABLE_UNSPEC}
-	return netlink.RouteListFilteredIter(netlink.FAMILY_ALL, filter, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
+	return netlink.RouteListFilteredIter(family, filter, netlink.RT_FILTER_TABLE, func(route netlink.Route) bool {
 		// The kernel adds local, broadcast and multicast routes for the addresses of interfaces.
 		isImplied := route.Type != unix.RTN_UNICAST && (route.Protocol == unix.RTPROT_KERNEL || route.Protocol == unix.RTPROT_UNSPEC)
 		if route.Dst == nil || isImplied || route.Type == unix.RTN_THROW || route.Protocol == routetable.Protocol {

@@ -96,10 +96,10 @@ func (s *Scanner) listTaps() (map[int]link, error) {
 	if err := s.index.applyEvents(); err != nil {
 		return nil, err
 	}
-	links, err := s.index.readLinks(s.index.byID[noPeerID], "tun")
+	links, err := s.index.taps.listTunLinks(s.index.buffer, func() ([]link, error) { return s.index.readLinks(s.index.byID[noPeerID], tunKind) })
 	taps := map[int]link{}
 	for _, candidate := range links {
-		if candidate.kind == "tun" && candidate.isOpenEthernet() {
+		if candidate.isOpenEthernet() {
 			// The filter of a dump can omit the statistics.
 			if tap, queryErr := s.index.getSocket().queryLink(make([]byte, unix.SizeofIfInfomsg), candidate.index); queryErr == nil {
 				taps[int(tap.index)] = tap

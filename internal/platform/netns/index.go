@@ -55,6 +55,7 @@ type index struct {
 	canReadPeers              bool
 	family                    uint8
 	peerEvents, addressEvents *subscription
+	taps                      tapWatch
 	// byID has the caller's namespace at noPeerID.
 	byID    map[peerID]*indexEntry
 	byInode map[uint64]*indexEntry
@@ -67,6 +68,7 @@ func (x *index) getSocket() routeSocket { return routeSocket{x.own.Socket} }
 func (x *index) closeIndex() {
 	x.peerEvents.closeSubscription()
 	x.addressEvents.closeSubscription()
+	x.taps.linkEvents.closeSubscription()
 	if x.own != nil {
 		x.own.Close()
 	}

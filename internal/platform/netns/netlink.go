@@ -1,10 +1,12 @@
 package netns
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -64,6 +66,16 @@ func dumpObjects[Object any](socket routeSocket, kind uint16, payload []byte, pa
 
 // listAddresses returns the addresses of family in the namespace target, on interfaces that are up or down.
 func (s routeSocket) listAddresses(family uint8, target peerID) ([]interfaceAddress, error) {
+	if family == unix.AF_UNSPEC {
+		// From Linux 6.9, only the dump of all families takes the RTNL mutex.
+		addresses, err := s.listAddresses(unix.AF_INET, target)
+		if err != nil && !errors.Is(err, rtnetlink.ErrInterrupted) {
+			return addresses, err
+		}
+		// A kernel without IPv6 answers with the addresses of all families.
+		ipv6Addresses, ipv6Err := s.listAddresses(unix.AF_INET6, target)
+		return append(addresses, slices.DeleteFunc(ipv6Addresses, interfaceAddress.Is4)...), cmp.Or(ipv6Err, err)
+	}
 	payload := make(rtnetlink.Attributes, unix.SizeofIfAddrmsg)
 	payload[0] = family
 	if target != noPeerID {
