@@ -117,6 +117,29 @@ func TestLookupAtAgreesWithTheClientsThroughChurnAndASplit(t *testing.T) {
 	require.Contains(t, output, first.address.String())
 }
 
+// N463: the ring names a donor as the author of a range that it no longer owns.
+func TestRestartedDonorReportsAGapForAnUnreachableOwner(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 3)
+	donor, recipient := f.FindHost("a1"), f.FindHost("a2")
+	address := donor.ClaimAddress("first", netip.Addr{}).Address
+	require.Equal(t, localapi.OK, donor.Release("first").Outcome)
+	require.Equal(t, localapi.OK, recipient.ClaimAddress("second", address).Outcome)
+	require.Equal(t, localapi.OK, recipient.Release("second").Outcome)
+	f.waitForAgreement()
+	require.NoError(t, donor.Kill())
+	f.startServing(donor)
+	f.isolateHosts(recipient.Name)
+	require.Equal(t, localapi.OK, recipient.ClaimAddress("third", address).Outcome)
+	time.Sleep(time.Second)
+
+	request := api.HistoryRequest{Address: address, At: time.Now().Add(-500 * time.Millisecond)}
+	result, err := client.Post[api.History](t.Context(), client.New(donor.RuntimeDirectory), api.HistoryPath, request)
+	require.NoError(t, err)
+	require.Empty(t, result.Allocations)
+	require.False(t, result.IsComplete)
+}
+
 // checkLookup allows for the rounding of times to milliseconds.
 func checkLookup(t *testing.T, observed []*observedAllocation, address netip.Addr, at time.Time, result api.History) {
 	const tolerance = 2 * time.Millisecond

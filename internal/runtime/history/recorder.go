@@ -78,9 +78,7 @@ func StartRecorder(config RecorderConfig) *Recorder {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	r.timer = wakeup.AfterFunc(batchDelay, func() { go r.writeEvents(batchDelay) })
-	for _, record := range config.Replica.Ring().ListNodeRanges(config.Source.Node) {
-		r.owned.AddSpan(record.Span)
-	}
+	r.recordOwnership(config.Replica.Ring().ListNodeRanges(config.Source.Node))
 	config.Replica.Subscribe(func(change replica.Change) { r.recordOwnership(change.Changed) })
 	r.beginRecording()
 	return r
