@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/bootstrap"
+	"ringlet/internal/protocol/refill"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -36,4 +37,32 @@ func TestEachRequestThatWaitsForASlowDiskIsCounted(t *testing.T) {
 		disk.SetInterceptor(nil)
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestDiskIsNotBlamedForADeadlineThatWasSpentBeforeTheSync(t *testing.T) {
+	for _, test := range []struct {
+		remainingTime, syncTime time.Duration
+		expected                api.Code
+	}{
+		{0, 40 * time.Millisecond, api.NotReady},
+		{30 * time.Millisecond, 40 * time.Millisecond, api.NotReady},
+		{api.RequestTimeout - refill.RequestTimeout, time.Second, api.StorageFailed},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			i, disk := startUnconnectedInstance(t, "10.32.0.0/20")
+			time.Sleep(time.Minute)
+			disk.SetInterceptor(func(operation crashfs.Operation, _ string) error {
+				if operation == crashfs.SyncData {
+					time.Sleep(test.syncTime)
+				}
+				return nil
+			})
+			err := i.syncRequest(i.store.Append(1, nil), time.Now().Add(test.remainingTime))
+			if assert.Error(t, err) {
+				assert.Equal(t, test.expected, api.ConvertError(err).Code, "%+v: %v", test, err)
+			}
+			disk.SetInterceptor(nil)
+			time.Sleep(time.Minute)
+		})
+	}
 }

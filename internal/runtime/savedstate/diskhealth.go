@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/protocol/refill"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	slowSyncRetention = 10 * time.Minute
 	// minSlowSyncCount keeps a single short stall out of the overview.
 	minSlowSyncCount = 10
+	// minBlamedDiskTime is half of the time that a request has for its sync after its longest wait.
+	// A request that a shorter disk operation makes miss its deadline has lost that time before the sync.
+	minBlamedDiskTime = (api.RequestTimeout - refill.RequestTimeout) / 2
 )
 
 // slowSyncs summarizes the recent requests that the disk alone made late.
@@ -47,7 +51,8 @@ func (s *slowSyncs) addNotice(overview *api.Overview, dataDirectory string) {
 	}
 }
 
-// ErrOverloaded is the error of a sync that missed its deadline while the disk was mostly idle.
+// ErrOverloaded is the error of a sync that missed its deadline while the disk was mostly idle,
+// or that began too near to that deadline for a working disk.
 var ErrOverloaded = api.NewError(api.NotReady,
 	"the daemon was paused or short of CPU time until the request's deadline, "+
 		"and a release may still take effect; check the host's load and retry")
@@ -63,7 +68,7 @@ func (s *State) SyncRequest(sequence uint64, deadline time.Time) (isDiskSlow boo
 	if diskTime > LateThreshold {
 		s.slowSyncs.addSync(time.Now(), diskTime)
 	}
-	if errors.Is(err, storage.ErrStalled) && s.Err() == nil && diskTime <= max(time.Since(start)/2, LateThreshold) {
+	if errors.Is(err, storage.ErrStalled) && s.Err() == nil && diskTime <= max(time.Since(start)/2, minBlamedDiskTime) {
 		err = ErrOverloaded
 	}
 	return diskTime > LateThreshold, err
