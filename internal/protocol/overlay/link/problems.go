@@ -15,9 +15,11 @@ const (
 	MaxProblemCount = 16
 	// maxExplainedCount limits the problems that ExplainProblems describes.
 	maxExplainedCount = 3
-	// ProblemLifetime is how long a problem is listed after it last occurred. In
-	// that time each is logged once, and at most MaxProblemCount are logged.
+	// ProblemLifetime is how long a problem is listed after it last occurred.
+	// In that time at most MaxProblemCount are logged.
 	ProblemLifetime = time.Minute
+	// maxLogInterval limits the time between the log lines of a lasting problem, which doubles from ProblemLifetime.
+	maxLogInterval = time.Hour
 )
 
 // Problem is a recent refusal, by either side, or a failure to reach a seed.
@@ -46,7 +48,11 @@ func IsRefusal(err error) bool {
 
 type problemEntry struct {
 	Problem
-	occurredAt, loggedAt time.Duration
+	occurredAt time.Duration
+	// logInterval is 0 until the problem is logged.
+	loggedAt, logInterval time.Duration
+	// isResolved keeps only the schedule of the log, because an overloaded seed alternates between success and failure.
+	isResolved bool
 }
 
 // ProblemLog holds the latest problem of each endpoint, oldest first.
@@ -58,15 +64,15 @@ type ProblemLog struct {
 	windowStart time.Duration
 }
 
-// RemoveEntry deletes and returns the entry of endpoint, or returns the zero entry.
-func (p *ProblemLog) RemoveEntry(endpoint string) problemEntry {
-	for index, entry := range p.entries {
-		if entry.Endpoint == endpoint {
-			p.entries = slices.Delete(p.entries, index, index+1)
-			return entry
-		}
+func (p *ProblemLog) findEntry(endpoint string) int {
+	return slices.IndexFunc(p.entries, func(entry problemEntry) bool { return entry.Endpoint == endpoint })
+}
+
+// RemoveEntry ends the listing of the problem of endpoint, if it has one.
+func (p *ProblemLog) RemoveEntry(endpoint string) {
+	if index := p.findEntry(endpoint); index >= 0 {
+		p.entries[index].isResolved = true
 	}
-	return problemEntry{}
 }
 
 // RecordProblem replaces the entry of endpoint, and logs cause at a limited rate.
@@ -74,15 +80,19 @@ func (p *ProblemLog) RecordProblem(endpoint string, cause error) {
 	now := p.environment.Now()
 	problem := Problem{Endpoint: cmp.Or(endpoint, "an unknown endpoint"), Message: cause.Error(), IsRefusal: IsRefusal(cause)}
 	problem.MayBeUnrelated = errors.As(cause, new(memberKeyError))
-	entry := problemEntry{Problem: problem, occurredAt: now, loggedAt: env.DistantPast}
-	if previous := p.RemoveEntry(problem.Endpoint); previous.Endpoint != "" && previous.IsRefusal == problem.IsRefusal {
-		entry.loggedAt = previous.loggedAt
+	entry := problemEntry{Problem: problem, occurredAt: now}
+	if index := p.findEntry(problem.Endpoint); index >= 0 {
+		previous := p.entries[index]
+		if hasEnded := previous.isResolved && now-previous.occurredAt >= ProblemLifetime; !hasEnded && previous.IsRefusal == problem.IsRefusal {
+			entry.loggedAt, entry.logInterval = previous.loggedAt, previous.logInterval
+		}
+		p.entries = slices.Delete(p.entries, index, index+1)
 	}
 	if now-p.windowStart >= ProblemLifetime {
 		p.windowStart, p.loggedCount = now, 0
 	}
-	if now-entry.loggedAt >= ProblemLifetime && p.loggedCount < MaxProblemCount {
-		entry.loggedAt = now
+	if now-entry.loggedAt >= entry.logInterval && p.loggedCount < MaxProblemCount {
+		entry.loggedAt, entry.logInterval = now, min(max(2*entry.logInterval, ProblemLifetime), maxLogInterval)
 		p.loggedCount++
 		if problem.IsRefusal {
 			p.environment.Logger.Error("link refused", "endpoint", problem.Endpoint, "reason", problem.Message)
@@ -91,7 +101,8 @@ func (p *ProblemLog) RecordProblem(endpoint string, cause error) {
 		}
 	}
 	if len(p.entries) == MaxProblemCount {
-		p.entries = slices.Delete(p.entries, 0, 1)
+		evicted := max(0, slices.IndexFunc(p.entries, func(entry problemEntry) bool { return entry.isResolved }))
+		p.entries = slices.Delete(p.entries, evicted, evicted+1)
 	}
 	p.entries = append(p.entries, entry)
 }
@@ -104,9 +115,11 @@ func (p *ProblemLog) ListProblems() []Problem {
 		if entry.Age = p.environment.Now() - entry.occurredAt; entry.Age >= ProblemLifetime {
 			break
 		}
-		if entry.IsRefusal {
+		switch {
+		case entry.isResolved:
+		case entry.IsRefusal:
 			refusals = append(refusals, entry.Problem)
-		} else {
+		default:
 			failures = append(failures, entry.Problem)
 		}
 	}
