@@ -157,3 +157,11 @@ func TestJournalIndexListsEveryDecision(t *testing.T) {
 		}
 	}
 }
+
+// An earlier release's section has upgrade steps too, so a stale link still resolves.
+func TestRunbookLinksToTheUpgradeStepsOfTheNewestRelease(t *testing.T) {
+	newestRelease := strings.Split(readManualPage(t, "../CHANGELOG.md"), "\n## ")[1]
+	heading := listMatches(t, `(?m)^### (.*)$`, newestRelease)[0]
+	expected := strings.ToLower(strings.ReplaceAll(heading, " ", "-"))
+	require.Equal(t, []string{expected}, listMatches(t, `\[upgrade steps\]\(\.\./CHANGELOG\.md#(.*?)\)`, readManualPage(t, "runbook.md")))
+}
