@@ -49,7 +49,7 @@ var nextSteps = map[Cause]string{
 	CauseRouteOverlap:         "If no other machine uses these addresses, repeat the command with --allow-routed.",
 	CausePlanUnconfirmed:      "`ringlet check` names the hosts that do not answer, and the next step.",
 	CausePlanUndecided:        "The first row of `ringlet ranges` names that owner.",
-	CauseInvalidPlanChange:    "`ringlet block list` and `ringlet reservations` show the current plan.",
+	CauseInvalidPlanChange:    "`ringlet block list`, `ringlet reservations` and `ringlet pool list` show the current plan.",
 	CauseUnknownSandboxes:     "Recreate those containers. If they have no address of the cluster, repeat the command with --ignore-sandboxes.",
 	CauseRecoveryUnfinished:   "Run `ringlet recover --inventory-command PROGRAM` until it succeeds.",
 	CauseUnknownHost:          "`ringlet members` lists the names and identities.",

@@ -86,8 +86,9 @@ func (app *application) newDaemonCommand() *cobra.Command {
 	addLocationDirectoryFlag(flags, &config.Storage.LocationDirectory)
 	flags.BoolVar(&config.PollsDataDirectory, "poll-data-dir", false, "check --data-dir for deletion every 2s instead of with inotify; for many daemons on one machine")
 	flags.DurationVar(&config.ReuseDelay, "reuse-delay", node.DefaultReuseDelay, "how long a host prefers its other free addresses to a released one; a host without others reuses it sooner")
-	flags.DurationVar(&config.History.Retention, "history-retention", history.DefaultLimits.Retention,
-		"how long the history of addresses is kept; 0 turns it off")
+	config.History.Retention = history.DefaultLimits.Retention
+	flags.Var((*durationWithDays)(&config.History.Retention), "history-retention",
+		"how long the history of addresses is kept, such as 90d or 12h; 0 turns it off")
 	flags.Int64Var(&config.History.MaxMiB, "history-max-mib", history.DefaultLimits.MaxMiB,
 		"limit on the history in --data-dir, with the copies for peers, in `MiB`")
 	flags.StringVar(&config.FenceHook.Path, "fence-hook", "", "executable `file` that reports which unreachable machines are gone for good")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -18,12 +19,18 @@ import (
 const historyTimeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 // parseTime reads RFC 3339, or a date and time in location. A space may replace the T.
+// It also reads the offsets that journalctl, git and Podman print.
 func parseTime(text string, location *time.Location) (time.Time, error) {
 	normalized := strings.Replace(strings.ToUpper(strings.TrimSpace(text)), " ", "T", 1)
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		parsed, err := time.ParseInLocation(layout, normalized, location)
-		if err == nil && parsed.Unix() > 0 {
-			return parsed, nil
+	if prefix, isUTC := strings.CutSuffix(normalized, " UTC"); isUTC {
+		normalized, location = prefix, time.UTC
+	}
+	for _, layout := range []string{"2006-01-02T15:04:05", "2006-01-02T15:04"} {
+		for _, zoneLayout := range []string{"", "Z07:00", "-0700", " -07:00", " -0700", " -0700 MST"} {
+			parsed, err := time.ParseInLocation(layout+zoneLayout, normalized, location)
+			if err == nil && parsed.Unix() > 0 {
+				return parsed, nil
+			}
 		}
 	}
 	return time.Time{}, fmt.Errorf("--at %q is not a time such as 2027-01-05T09:14:03Z, or the local \"2027-01-05 09:14\"", text)
@@ -33,20 +40,29 @@ func (app *application) newHistoryCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "history IP|NAME", Short: "List the past holders of an address, or the addresses of a container, from any host",
 		Long: "List the past holders of an address, or the addresses of a container, from any host.\n\n" +
-			"NAME is an allocation's ID, a pod's NAMESPACE/NAME or UID, or a container's name.\n" +
+			"NAME is an allocation's ID, a pod's NAMESPACE/NAME or UID, a container's name, or a CNI container's ID.\n" +
 			"The exit code is 2 if the history has a gap, or a host that could add to it has not answered.",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			address, err := ipaddress.Parse(arguments[0])
-			if err == nil {
-				return app.searchHistory(command.Context(), api.HistoryRequest{Address: address})
-			}
-			if strings.Contains(arguments[0], ".") && strings.Trim(arguments[0], "0123456789./") == "" {
+			request, err := parseHistorySubject(arguments[0])
+			if err != nil {
 				return err
 			}
-			return app.searchHistory(command.Context(), api.HistoryRequest{Name: arguments[0]})
+			return app.searchHistory(command.Context(), request)
 		},
 	}
+}
+
+// parseHistorySubject refuses a mistyped address, for which a search by name would find nothing.
+func parseHistorySubject(text string) (api.HistoryRequest, error) {
+	address, err := ipaddress.Parse(text)
+	if err == nil {
+		return api.HistoryRequest{Address: address}, nil
+	}
+	if _, portErr := netip.ParseAddrPort(text); portErr == nil || (strings.Contains(text, ".") && strings.Trim(text, "0123456789./") == "") {
+		return api.HistoryRequest{}, err
+	}
+	return api.HistoryRequest{Name: text}, nil
 }
 
 func (app *application) newExplainCommand() *cobra.Command {
@@ -54,6 +70,9 @@ func (app *application) newExplainCommand() *cobra.Command {
 		Use: "explain ID|NAMESPACE/POD", Short: "Show why the starts of a container were refused or late, from any host",
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: app.completeAllocationIDs,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if address, err := ipaddress.Parse(arguments[0]); err == nil {
+				return fmt.Errorf("explain takes a container's name or ID, not an address; `ringlet history %s` lists its holders", address)
+			}
 			request := api.HistoryRequest{Name: arguments[0]}
 			history, err := postAndPrint(command.Context(), app, api.HistoryPath, request, func(text *printer, history api.History) {
 				printDiagnoses(text, history.Diagnoses)

@@ -15,12 +15,14 @@ func TestParseTimeReadsRFC3339AndLocalTimes(t *testing.T) {
 	for _, text := range []string{
 		"2027-01-05T07:14:00Z", "2027-01-05t07:14:00.000z", "2027-01-05T08:14+01:00", "2027-01-05 08:14:00+01:00",
 		"2027-01-05 09:14", " 2027-01-05T09:14:00\n", "2027-01-05 09:14:00.000",
+		"2027-01-05 07:14 UTC", "2027-01-05T08:14:00+0100", "2027-01-05 08:14:00 +0100", "2027-01-05 08:14:00 +01:00",
+		"2027-01-05 08:14:00.000000000 +0100 CET", "2027-01-05 07:14:00 +0000 UTC",
 	} {
 		parsed, err := parseTime(text, location)
 		require.NoError(t, err)
 		require.True(t, expected.Equal(parsed), "%q is %s", text, parsed)
 	}
-	for _, text := range []string{"", "2027-01-05", "09:14", "05/01/2027 09:14", "0001-01-01T00:00:00Z"} {
+	for _, text := range []string{"", "2027-01-05", "09:14", "05/01/2027 09:14", "0001-01-01T00:00:00Z", "2027-01-05 09:14 CST"} {
 		_, err := parseTime(text, location)
 		require.ErrorContains(t, err, "is not a time such as", text)
 	}
@@ -47,4 +49,15 @@ func FuzzParseTime(f *testing.F) {
 			require.False(t, parsed.IsZero())
 		}
 	})
+}
+
+func TestHistoryRetentionAcceptsDays(t *testing.T) {
+	flag := (&application{}).newDaemonCommand().Flag("history-retention")
+	for text, expected := range map[string]time.Duration{"90d": 90 * 24 * time.Hour, "12h": 12 * time.Hour, "0": 0} {
+		require.NoError(t, flag.Value.Set(text))
+		require.Equal(t, expected.String(), flag.Value.String())
+	}
+	for _, text := range []string{"30", "d", "-1d", "1.5d", "30 days", "4000000000d"} {
+		require.Error(t, flag.Value.Set(text), text)
+	}
 }

@@ -57,3 +57,25 @@ func TestImportDoesNotFinishWhileAHostIsRefused(t *testing.T) {
 	runOnHost(t, seed, 0, "import", "--finish", "--force")
 	seed.WaitUntilServing()
 }
+
+// A search by name would report that no allocation is recorded.
+func TestAnAddressIsNotSearchedAsAName(t *testing.T) {
+	t.Parallel()
+	host := daemontest.StartCluster(t, testCIDR, "a-1")[0]
+	address := host.MustAllocate("web-1").String()
+	for expected, arguments := range map[string][]string{
+		"`ringlet history " + address + "`": {"explain", address},
+		"is not an IP address":              {"history", address + ":80"},
+	} {
+		exitCode, diagnostics := captureDiagnostics(t, host.Config.Storage.RuntimeDirectory, arguments...)
+		require.Equal(t, 1, exitCode)
+		require.Contains(t, diagnostics, expected)
+	}
+}
+
+func TestRefusedPoolNamesThePoolListing(t *testing.T) {
+	t.Parallel()
+	host := daemontest.StartCluster(t, testCIDR, "a-1")[0]
+	_, diagnostics := captureDiagnostics(t, host.Config.Storage.RuntimeDirectory, "pool", "add", "payments", "192.0.2.0/24")
+	require.Contains(t, diagnostics, "`ringlet pool list`")
+}

@@ -130,7 +130,7 @@ func printPoolStatus(text *printer, pools []api.PoolStatus) {
 	printSection(text, "Pools", pools, func(pool api.PoolStatus) {
 		usage := fmt.Sprintf("%s allocated and %s free on this host", formatCount(pool.AllocatedCount), formatCount(pool.FreeCount))
 		if pool.ReachableFreeCount != nil {
-			usage += fmt.Sprintf("; about %s of %s free in reach", formatCount(*pool.ReachableFreeCount), formatCount(pool.Size))
+			usage += fmt.Sprintf("; about %s of %s free in reach", formatCount(min(*pool.ReachableFreeCount, pool.Size)), formatCount(pool.Size))
 		}
 		text.printRow("  "+pool.Name, usage)
 	})

@@ -9,7 +9,9 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -28,6 +30,24 @@ const (
 
 // valueHints extends the parse error of a setting, by the type of its flag.
 var valueHints = map[string]string{"bool": "; write true or false", "duration": `; write a duration such as "30s"`}
+
+// durationWithDays is a pflag.Value that also accepts a whole number of days, such as "30d".
+type durationWithDays time.Duration
+
+func (d *durationWithDays) Set(text string) error {
+	if number, hasUnit := strings.CutSuffix(text, "d"); hasUnit {
+		if dayCount, err := strconv.ParseUint(number, 10, 32); err == nil {
+			text = fmt.Sprintf("%dh", 24*dayCount)
+		}
+	}
+	parsed, err := time.ParseDuration(text)
+	*d = durationWithDays(parsed)
+	return err
+}
+
+func (d *durationWithDays) String() string { return time.Duration(*d).String() }
+
+func (*durationWithDays) Type() string { return "duration" }
 
 // applySettings gives each setting that the command line omits its value from the
 // environment, or else from the config file. The settings are the daemon's flags.

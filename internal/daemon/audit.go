@@ -4,6 +4,7 @@ import (
 	"net"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/command"
@@ -66,6 +67,10 @@ func (i *instance) searchHistory(request api.HistoryRequest) (api.History, error
 		}
 	}
 	return awaitLoop(i, api.OperationTimeout, func(done func(api.History, error)) {
+		if i.node.Replica.Genesis() == nil {
+			done(api.History{}, api.NewRefusal(api.NotReady, advice.CauseNotJoined, "this host belongs to no cluster yet; retry once it has joined"))
+			return
+		}
 		i.history.Searcher.Search(filter, timeline.ConvertTime(now), done)
 	})
 }

@@ -92,3 +92,9 @@ func TestInvalidHistoryRequestsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestHostWithoutAClusterRefusesToSearchTheHistory(t *testing.T) {
+	host := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start()
+	_, err := client.Post[api.History](t.Context(), host.Client, api.HistoryPath, api.HistoryRequest{Name: "web"})
+	daemontest.RequireCode(t, api.NotReady, err)
+}

@@ -6,17 +6,22 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/container"
 	"ringlet/internal/core/messaging"
 )
 
 // maxAnswerBytes leaves room for the rest of a message.
 const maxAnswerBytes = messaging.MaxPayloadBytes * 3 / 4
 
-// Filter selects one address, or else the containers with an ID, a name or a pod UID of Name.
+// minContainerIDLength is the length to which runtimes shorten a container ID.
+const minContainerIDLength = 12
+
+// Filter selects one address, or else the containers with an allocation ID, a container ID, a name or a pod UID of Name.
 type Filter struct {
 	Offset block.Offset `cbor:"1,keyasint,omitempty"`
 	Name   string       `cbor:"2,keyasint,omitempty"`
@@ -28,7 +33,16 @@ func (f Filter) matchesContainer(offset block.Offset, holder Container) bool {
 	if f.Name == "" {
 		return offset == f.Offset
 	}
-	return f.Name == holder.ID || f.Name == holder.Name || f.Name == holder.PodUID
+	return f.Name == holder.ID || f.Name == holder.Name || f.Name == holder.PodUID || f.matchesContainerID(holder.ID)
+}
+
+// matchesContainerID accepts the CONTAINER of an allocationID cni/NETWORK/CONTAINER/INTERFACE, also shortened.
+func (f Filter) matchesContainerID(allocationID string) bool {
+	if !strings.Contains(allocationID, f.Name) || container.GetDefaultKind(allocationID) != container.KindCNI {
+		return false
+	}
+	containerID := strings.Split(allocationID, "/")[2]
+	return containerID == f.Name || (len(f.Name) >= minContainerIDLength && strings.HasPrefix(containerID, f.Name))
 }
 
 // period is an allocation, or the ownership of an address, as far as one segment shows it.

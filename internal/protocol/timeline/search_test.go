@@ -95,6 +95,16 @@ func TestSearchFindsANameThatWasSetLater(t *testing.T) {
 	require.False(t, history.IsComplete)
 }
 
+func TestSearchFindsTheContainerIDThatARuntimePrints(t *testing.T) {
+	containerID := "0ef00d2ec7347f5b4d29ef132335232bab52e69ed19c8308739d57105b9da5cf"
+	segment := encodeSegment(200, newAllocation(Allocated, 110, "cni/pods/"+containerID+"/eth0"))
+	for name, expectedCount := range map[string]int{
+		containerID: 1, containerID[:12]: 1, containerID[:11]: 0, containerID[1:]: 0, containerID + "/eth0": 0, "pods": 0, "eth0": 0,
+	} {
+		require.Len(t, searchSegments(t, Filter{Name: name}, segment).Allocations, expectedCount, name)
+	}
+}
+
 func FuzzSearchSegment(f *testing.F) {
 	for _, data := range newThreeOwners() {
 		f.Add(data[frameHeaderBytes:], "")
