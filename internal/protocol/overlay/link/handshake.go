@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
@@ -48,6 +49,8 @@ type SeedPolicy interface {
 	NeedsSpokeRedirect(l *Link, peer messaging.Peer, hasCluster bool) bool
 	// SelectSpokeRedirect returns the endpoint that peer has to dial instead, or "".
 	SelectSpokeRedirect(peer messaging.Peer) string
+	// SelectSiteRedirect returns the member that supplies the state of peer instead of this host, or nil.
+	SelectSiteRedirect(peer messaging.Peer) *epoch.Member
 }
 
 // Handshaker exchanges hellos, and decides whether a link is established.
@@ -75,6 +78,7 @@ func (h *Handshaker) SendDialerHello(l *Link) {
 	request := h.buildHello()
 	request.Purpose, request.ExpectedNode, request.DialID, request.RedirectKey = l.Purpose, l.Peer.Node, l.dialID, l.RedirectKey
 	request.HasFailedRedirect, request.RefusesSpokeRedirect, request.IsUnsynced = l.HasFailedRedirect, l.RefusesSpokeRedirect, l.IsUnsynced
+	request.AcceptsSiteRedirect = l.AcceptsSiteRedirect
 	if l.Purpose == PurposeStanding {
 		request.Purpose, request.IsStanding = PurposeDirect, true
 	}
@@ -122,7 +126,11 @@ func (h *Handshaker) acceptLink(l *Link, request *Hello) error {
 		return nil
 	}
 	reply := h.buildHello()
-	reply.IsFull, reply.Redirect = h.checkCapacity(l, request)
+	if member := h.selectSiteRedirect(request); member != nil {
+		reply.IsFull, reply.Redirect, reply.RedirectNode = true, member.Endpoint, member.ID.Node
+	} else {
+		reply.IsFull, reply.Redirect = h.checkCapacity(l, request)
+	}
 	l.AnnouncedCluster = reply.Cluster
 	// A rebooted member may be looking for its original, which must answer even if its disk has failed. The reply promises nothing.
 	l.IsUnsynced = request.Purpose == PurposeProbe && request.Cluster != 0 && !request.Boot.IsConfirmed()
@@ -196,6 +204,13 @@ func (h *Handshaker) checkCompatibility(remote *Hello) error {
 			h.Self.Name, h.State.Block(), remote.Peer.Name, remote.Block)
 	}
 	return h.CheckCluster(remote.Peer.Name, remote.Cluster)
+}
+
+func (h *Handshaker) selectSiteRedirect(request *Hello) *epoch.Member {
+	if !request.AcceptsSiteRedirect || h.links.FindGossipLink(request.Peer.Node) != nil {
+		return nil
+	}
+	return h.seeds.SelectSiteRedirect(request.Peer)
 }
 
 // checkCapacity limits inbound gossip links. A full host redirects a link of

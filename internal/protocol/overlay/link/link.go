@@ -48,8 +48,8 @@ type Link struct {
 	dialID env.LinkID
 	// RedirectKey is that of a dial's hello.
 	RedirectKey uint64
-	// HasFailedRedirect and RefusesSpokeRedirect are those of the dialer's hello.
-	HasFailedRedirect, RefusesSpokeRedirect bool
+	// HasFailedRedirect, RefusesSpokeRedirect and AcceptsSiteRedirect are those of the dialer's hello.
+	HasFailedRedirect, RefusesSpokeRedirect, AcceptsSiteRedirect bool
 	// Peer has only the expected Node, if any, before the handshake.
 	Peer        messaging.Peer
 	PeerCluster replica.ClusterID

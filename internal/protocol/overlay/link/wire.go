@@ -87,6 +87,10 @@ type Hello struct {
 	// RefusesSpokeRedirect exempts the dialer from the redirects of spokeseeds.go.
 	RefusesSpokeRedirect bool `cbor:"24,keyasint,omitempty"`
 
+	// AcceptsSiteRedirect lets a seed redirect the dialer to a member of the dialer's site. RedirectNode is then that member.
+	AcceptsSiteRedirect bool        `cbor:"26,keyasint,omitempty"`
+	RedirectNode        hostid.Node `cbor:"27,keyasint,omitempty"`
+
 	// MemberCount tells a host without a cluster how long the member tables may take.
 	MemberCount uint16 `cbor:"25,keyasint,omitempty"`
 

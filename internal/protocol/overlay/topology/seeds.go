@@ -232,23 +232,24 @@ func (s *seedLinks) followPath(path *seed) {
 
 // dialSeed dials seedEndpoint, follows its redirects, and calls done once. path may be nil.
 func (s *seedLinks) dialSeed(seedEndpoint string, reason link.Purpose, path *seed, done func(seedDial)) {
-	var dialEndpoint func(endpoint string, redirectCount int)
-	dialEndpoint = func(endpoint string, redirectCount int) {
+	var dialEndpoint func(endpoint string, node hostid.Node, redirectCount int)
+	dialEndpoint = func(endpoint string, node hostid.Node, redirectCount int) {
 		index := slices.IndexFunc(s.links.Neighbors, func(peer messaging.Peer) bool { return peer.Endpoint == endpoint })
 		if index >= 0 && reason == link.PurposeSeed {
 			done(seedDial{reply: &link.Hello{Peer: s.links.Neighbors[index]}, redirectCount: redirectCount, wasNeighbor: true})
 			return
 		}
 		var dial *link.Link
-		dial = s.links.DialLink(endpoint, 0, reason, func(reply *link.Hello, err error) {
+		dial = s.links.DialLink(endpoint, node, reason, func(reply *link.Hello, err error) {
 			if errors.Is(err, link.ErrPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
 				s.CountEvent("overlay.redirects")
-				dialEndpoint(reply.Redirect, redirectCount+1)
+				dialEndpoint(reply.Redirect, reply.RedirectNode, redirectCount+1)
 				return
 			}
 			if err != nil && redirectCount > 0 {
 				s.CountEvent("overlay.redirects_failed")
-				if reply == nil && !s.hasFailedRedirect && !link.IsRefusal(err) && !errors.Is(err, link.ErrDialCanceled) {
+				mayBeSpoke := reply == nil && !link.IsRefusal(err)
+				if (mayBeSpoke || node != 0) && !s.hasFailedRedirect && !errors.Is(err, link.ErrDialCanceled) {
 					s.hasFailedRedirect = true
 					s.dialSeed(seedEndpoint, reason, path, done)
 					return
@@ -261,7 +262,8 @@ func (s *seedLinks) dialSeed(seedEndpoint string, reason link.Purpose, path *see
 		if path != nil {
 			dial.RedirectKey = path.redirectKey
 			dial.RefusesSpokeRedirect = path.failedRedirectCount >= maxSpokeRedirectFailureCount && len(s.links.Gossip) == 0
+			dial.AcceptsSiteRedirect = redirectCount == 0 && !s.hasFailedRedirect && s.State.Genesis() == nil
 		}
 	}
-	dialEndpoint(seedEndpoint, 0)
+	dialEndpoint(seedEndpoint, 0, 0)
 }

@@ -45,6 +45,21 @@ func (t *Topology) SelectSpokeRedirect(peer messaging.Peer) string {
 	return ""
 }
 
+// SelectSiteRedirect returns a random active member of the site of peer, if that is a new host of a hub of a large fleet.
+// So no seed sends the state, and a joiner has no link between sites, which would offer the tree a short path for a few seconds.
+func (t *Topology) SelectSiteRedirect(peer messaging.Peer) *epoch.Member {
+	if t.State.CountMembers() < minSpokeRedirectMemberCount || !t.GetLayout().IsHub(peer.Site) || t.State.HasPeer(peer.Node) {
+		return nil
+	}
+	path := walk{Host: t.Host, walkKey: walkKey{order: forward, site: peer.Site, start: t.Environment.Random.Uint64()}}
+	for _, next := range path.iterateSuccessors() {
+		if next.State == epoch.Active && next.Endpoint != peer.Endpoint {
+			return next.Member
+		}
+	}
+	return nil
+}
+
 // ReleaseSpokeLinks makes the hosts of spokes dial again, if this host has accepted them before it had member tables.
 func (t *Topology) ReleaseSpokeLinks() {
 	for _, l := range t.links.Gossip {
