@@ -12,6 +12,8 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/topology"
 	"ringlet/internal/testing/simulator/disk"
 )
 
@@ -54,6 +56,32 @@ func TestJoinerReturnsToItsSeedIfTheMembersOfItsSiteAreGone(t *testing.T) {
 		f.runUntil(2*time.Second, "the joiner has the state", func() bool { return joiner.State.CountMembers() > 0 })
 		assert.Positive(t, f.counters["overlay.redirects_failed"])
 	}
+}
+
+func TestSurplusLinkOfTheTreeStaysOpenWhileTheRingChanges(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 100)
+	founders := f.hosts
+	f.runGrants(10, 2*settleTime)
+	parents := map[*host]*link.Link{}
+	for _, founder := range founders {
+		parents[founder] = founder.gossip.GetParent()
+	}
+	for range 20 {
+		joiner := f.addHost("a")
+		joiner.peer.Node |= 1 << 63
+		f.startHosts(joiner)
+	}
+	f.admitHosts(founders[0], f.hosts[len(founders):]...)
+	for range 10 * settleTime / time.Second {
+		f.writeRecords(founders[0], 1)
+		f.runFor(100 * time.Millisecond)
+	}
+	for _, founder := range founders {
+		assert.False(t, parents[founder] != nil && parents[founder].IsClosed, "%s has lost its parent", founder.peer.Name)
+	}
+	f.runFor(settleTime)
+	assert.LessOrEqual(t, len(f.listEdges()), topology.CycleCount*len(f.hosts), "an idle fleet must close its surplus links")
 }
 
 // massJoin describes 20 s of joins in a fleet of four equal sites, each with two seeds.

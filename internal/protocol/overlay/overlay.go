@@ -60,7 +60,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.DialHandler = o.links
 	o.gossip = gossip.New(o.links, o.queues, o.observers)
 	o.router = router.New(o.links, o.queues, o.observers, o.gossip)
-	o.topology = topology.New(o.links, o.observers, o, seeds, o.isMaintenanceDeferred)
+	o.topology = topology.New(o.links, o.observers, o, seeds, o.isMaintenanceDeferred, o.gossip.IsBusyTreeLink)
 	o.router.SetTopology(o.topology)
 	o.handshakes = link.NewHandshaker(o.links, o, o.topology)
 	o.resumeTask = env.NewTask(environment, o.continueResume)

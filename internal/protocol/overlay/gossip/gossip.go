@@ -125,6 +125,12 @@ func (r *Replicator) ListAnswerDeadlines(l *link.Link) (deadlines []time.Duratio
 	return deadlines
 }
 
+// IsBusyTreeLink reports whether l leads to the parent or a child while the ring changes. Its end would then delay a subtree's records.
+func (r *Replicator) IsBusyTreeLink(l *link.Link) bool {
+	peer := r.links.getPeer(l)
+	return (peer == r.tree.parent || peer.isChild) && r.Environment.Now() < r.tree.ringChangedAt+busyDuration
+}
+
 // DeferPulls postpones, while isDeferred, the pulls for which no message waits, and with defersHeldMessages all.
 func (r *Replicator) DeferPulls(isDeferred, defersHeldMessages bool) {
 	r.pulls.isDeferred, r.pulls.defersHeldMessages = isDeferred, defersHeldMessages

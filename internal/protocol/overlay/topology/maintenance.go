@@ -71,6 +71,7 @@ type Topology struct {
 	substitutes *substituteGateways
 	observers   *link.ObserverList
 	maintenance *maintenanceTimer
+	isBusy      func(*link.Link) bool
 
 	// plan is outdated after the epochs have changed.
 	plan          *plan
@@ -554,7 +555,9 @@ func (t *Topology) releaseSurplusLinks(current *maintenanceRun) {
 			l.IsSurplus = false
 			continue
 		}
-		if !l.IsSurplus {
+		// A join makes three links between members surplus, of which about one is in the tree.
+		isKept := l.Purpose == link.PurposeMember && l.Peer.Site == t.Self.Site && t.isBusy(l)
+		if !l.IsSurplus || (isKept && current.now >= l.CloseAt) {
 			l.IsSurplus, l.CloseAt = true, current.now+SurplusLinkDelay
 		}
 		if current.now < l.CloseAt {

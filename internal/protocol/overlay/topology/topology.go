@@ -16,11 +16,13 @@ import (
 )
 
 // New returns a topology that is idle until StartDialing. It subscribes to network and registers its
-// handlers there. A maintenance is skipped while isDeferred returns true.
-func New(links *link.Table, observers *link.ObserverList, network messaging.Network, seeds []string, isDeferred func() bool) *Topology {
+// handlers there. A maintenance is skipped while isDeferred returns true. A surplus link inside the site stays open while isBusy does.
+func New(
+	links *link.Table, observers *link.ObserverList, network messaging.Network, seeds []string, isDeferred func() bool, isBusy func(*link.Link) bool,
+) *Topology {
 	host := links.Host
 	t := &Topology{
-		Host: host, links: links, observers: observers, contacts: make(map[hostid.Node]*contact),
+		Host: host, links: links, observers: observers, isBusy: isBusy, contacts: make(map[hostid.Node]*contact),
 		maintenance: &maintenanceTimer{Host: host, lastRunAt: env.DistantPast},
 	}
 	t.seeds = &seedLinks{
