@@ -30,6 +30,7 @@ type options struct {
 	// deployInterval, if positive, adds recurring bursts whose containers end again.
 	deployInterval time.Duration
 	syncLatency    time.Duration
+	siteDelay      time.Duration
 	cpuShare       float64
 	sampleCount    int
 	showsCounters  bool
@@ -53,6 +54,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	duration := flags.Duration("duration", 0, "length of the measured phase (default: that of the preset)")
 	flags.StringVar(&selected.tracePath, "trace", "", "a trace file to replay instead of the preset")
 	flags.DurationVar(&selected.syncLatency, "fsync", 300*time.Microsecond, "duration of one fsync in the measured phase")
+	flags.DurationVar(&selected.siteDelay, "delay", time.Millisecond, "one-way delay inside a site")
 	flags.Float64Var(&selected.cpuShare, "cpu", 1, "each host's share of a core in the measured phase; 0 makes computation free")
 	flags.IntVar(&selected.sampleCount, "samples", 14, "number of intervals to print")
 	flags.BoolVar(&selected.showsCounters, "counters", false, "print the protocol counters of the measured phase")

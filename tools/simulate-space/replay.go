@@ -73,7 +73,7 @@ func replayTrace(selected options, source trace.Source, output io.Writer) error 
 	r := &replay{options: selected, byName: map[string]*host{}, containers: map[string]*container{}}
 	r.cluster = simulator.New(simulator.Options{
 		Seed: selected.parameters.Seed, CIDR: header.CIDR.String(), IsLarge: true, AllowsLateReplies: true,
-		SiteDelay: time.Millisecond, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
+		SiteDelay: selected.siteDelay, HasFenceHook: true, EvidenceDelay: 10 * time.Second,
 	})
 	for _, site := range header.Depots.Sites {
 		r.cluster.Network.AddDepot(site, header.Depots.KilobitsPerSecond)
@@ -194,6 +194,9 @@ func (r *replay) applyEvent(event trace.Event) error {
 		target.Reboot()
 	case trace.Join:
 		r.addHost(event.Host, event.Site)
+		if event.Container != "" {
+			r.startFirstContainer(r.byName[event.Host], event.Container, r.cluster.Now())
+		}
 	case trace.Leave:
 		r.removeHost(target)
 		// The machine goes away even if the leave fails.
@@ -246,6 +249,18 @@ func (r *replay) startContainer(target *host, isMeasured bool) *container {
 		}
 	}
 	return r.trackContainer(&container{host: target, id: id, call: target.Allocate(id)}, isMeasured)
+}
+
+// startFirstContainer starts the container name as soon as joiner serves.
+func (r *replay) startFirstContainer(joiner *host, name string, joinedAt time.Duration) {
+	switch {
+	case joiner.IsServing():
+		started := r.startContainer(joiner, r.isMeasuring)
+		r.containers[name] = started
+		r.firstStarts = append(r.firstStarts, firstStart{joinTime: r.cluster.Now() - joinedAt, call: started.call})
+	case joiner.Node == nil || joiner.IsRunning():
+		r.cluster.AfterFunc(time.Millisecond, func() { r.startFirstContainer(joiner, name, joinedAt) })
+	}
 }
 
 func (r *replay) trackContainer(started *container, isMeasured bool) *container {

@@ -58,6 +58,33 @@ type measurement struct {
 	suspectRefusalCount int
 	maxLatency          time.Duration
 	burstReports        []string
+	firstStarts         []firstStart
+}
+
+// firstStart is the first start of a joiner, which began to serve joinTime after its own start. call is nil if it had space.
+type firstStart struct {
+	joinTime time.Duration
+	call     *simulator.Call[block.Offset]
+}
+
+func (m *measurement) printFirstStarts(output io.Writer) {
+	if len(m.firstStarts) == 0 {
+		return
+	}
+	var durations []time.Duration
+	starvedCount := 0
+	for _, start := range m.firstStarts {
+		if start.call != nil {
+			start.joinTime += start.call.Latency
+			if start.call.Err != nil || start.call.Latency > starvedLatency {
+				starvedCount++
+			}
+		}
+		durations = append(durations, start.joinTime)
+	}
+	slices.Sort(durations)
+	fmt.Fprintf(output, "joiners: count=%d first_starts_starved=%d first_address_median_ms=%d first_address_max_ms=%d\n",
+		len(durations), starvedCount, durations[len(durations)/2].Milliseconds(), slices.Max(durations).Milliseconds())
 }
 
 func (r *replay) recordStart(offset block.Offset, latency time.Duration, err error) {
@@ -194,6 +221,7 @@ func (r *replay) printReport(output io.Writer) {
 	}
 	fmt.Fprintf(output, "starts: %v waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n",
 		r.phaseStarts, counters["refill.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
+	r.printFirstStarts(output)
 	traffic, grantCount := r.cluster.Network.Sent, counters["refill.grants_received"]
 	fmt.Fprintf(output, "grants: count=%d requests_per_grant=%.2f dials_per_grant=%.3f\n", grantCount,
 		float64(counters["refill.requests_sent"])/float64(max(grantCount, 1)), float64(traffic.Dials)/float64(max(grantCount, 1)))

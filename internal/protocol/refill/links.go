@@ -154,6 +154,9 @@ func (l *linkSet) listHealthy() []hostid.Node {
 	})
 }
 
+// awaitsFirstLink reports whether the host has no link to a candidate, and no dial has failed yet.
+func (l *linkSet) awaitsFirstLink() bool { return len(l.states) == 0 && len(l.listLinked()) == 0 }
+
 // isCutOff reports whether the host has no link to a candidate, and has failed to reach the first ones.
 func (l *linkSet) isCutOff() bool {
 	mayBeReachable := func(node hostid.Node) bool { return l.states[node] != linkFailed }

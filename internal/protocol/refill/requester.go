@@ -257,6 +257,9 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	case matchmaker == r.topology.self && len(r.spans) == 0 && r.host.Network.IsResuming() && !r.topology.isInSmallSite():
 		// The links to the matchmakers are being opened, and a search would only delay them.
 		return env.DistantFuture
+	case sized.UrgentCount == 0 && r.topology.matchmakerLinks.awaitsFirstLink():
+		// The host's own matchmaker has no source, and its refusal would delay the next order by idleRetryDelay.
+		return env.DistantFuture
 	case sized.UrgentCount > 0 && matchmaker == r.refusedBy:
 		sendAt = r.urgentRetryAt
 	case sized.UrgentCount > 0:
