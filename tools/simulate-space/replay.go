@@ -12,6 +12,8 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/protocol/view"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/testbed/trace"
 	"ringlet/internal/testing/testbed/workload"
@@ -254,7 +256,7 @@ func (r *replay) startContainer(target *host, isMeasured bool) *container {
 // startFirstContainer starts the container name as soon as joiner serves.
 func (r *replay) startFirstContainer(joiner *host, name string, joinedAt time.Duration) {
 	switch {
-	case joiner.IsServing():
+	case joiner.IsServing() && view.BuildStatus(joiner.Node).State == string(node.Serving):
 		started := r.startContainer(joiner, r.isMeasuring)
 		r.containers[name] = started
 		r.firstStarts = append(r.firstStarts, firstStart{joinTime: r.cluster.Now() - joinedAt, call: started.call})

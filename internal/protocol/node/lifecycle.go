@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
@@ -43,6 +44,9 @@ type lifecycle struct {
 	isLeaving, isStale bool
 	waiters            []*stateWaiter
 	joinCheck          joinCheck
+	// wasJoining refers to the last applyState. firstGrantDeadline is firstGrantTimeout after the end of Joining.
+	wasJoining         bool
+	firstGrantDeadline time.Duration
 }
 
 func (n *Node) startLifecycle() {
@@ -124,6 +128,10 @@ func (n *Node) ExplainState() string {
 // applyState sets the allocator's mode from the current state.
 func (n *Node) applyState() {
 	state := n.State()
+	if n.wasJoining && state == Serving {
+		n.firstGrantDeadline = n.environment.Now() + firstGrantTimeout
+	}
+	n.wasJoining = state == Joining
 	switch state {
 	case Serving:
 		n.Allocator.SetMode(allocator.Open)

@@ -9,6 +9,18 @@ import (
 	"ringlet/internal/core/env"
 )
 
+// firstGrantTimeout covers the dial of a matchmaker and one repeated order.
+const firstGrantTimeout = 500 * time.Millisecond
+
+// ReportState returns State and ExplainState for a client. A newly admitted host accepts requests, but reports Joining
+// until its first grant or firstGrantTimeout, so that a scheduler sends it no start that must wait for a peer.
+func (n *Node) ReportState() (state State, explanation string) {
+	if n.State() == Serving && n.environment.Now() < n.firstGrantDeadline && n.Allocator.Counts().Owned == 0 {
+		return Joining, "the host is admitted, and is fetching its first addresses; retry shortly"
+	}
+	return n.State(), n.ExplainState()
+}
+
 // stateWaiter is a request that waits for the host to become ready.
 type stateWaiter struct {
 	mustWait func(State) bool

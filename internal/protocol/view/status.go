@@ -15,8 +15,9 @@ import (
 // BuildStatus returns the fields of api.Status that the node determines.
 func BuildStatus(host *node.Node) api.Status {
 	self, counts, ownership := host.Peer(), host.Allocator.Counts(), host.Replica.Ring()
+	state, explanation := host.ReportState()
 	status := api.Status{
-		State: string(host.State()), Explanation: host.ExplainState(), IsDrained: host.Refill.IsRetiring(),
+		State: string(state), Explanation: explanation, IsDrained: host.Refill.IsRetiring(),
 		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
