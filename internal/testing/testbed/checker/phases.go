@@ -41,6 +41,8 @@ type PhaseReport struct {
 	// Scheduled is the length of the phase in the trace, or 0 if it has no schedule.
 	Scheduled  history.Microseconds `json:"scheduled_us"`
 	Completion Completion           `json:"completion"`
+	// Starts were scheduled in the phase. The warm-up is not timed.
+	Starts StartStatistics `json:"starts"`
 	// First covers the first 90% of the machines, and Tail the others, until 90% had finished.
 	First MachineUse `json:"first"`
 	Tail  MachineUse `json:"tail"`
@@ -75,9 +77,12 @@ func (r *run) measureTime() (report TimeReport) {
 			foundedAt[s], initAt = s.coldStart.CompletedAt(), min(initAt, s.coldStart.SentAt())
 		}
 	}
+	starts, _ := r.listStarts(r.hosts)
 	addPhase := func(name string, scheduled Interval, finishedAt map[*shard]history.Microseconds) {
 		if len(finishedAt) > 0 {
-			report.Phases = append(report.Phases, r.measurePhase(name, scheduled, finishedAt))
+			phase := r.measurePhase(name, scheduled, finishedAt)
+			phase.Starts = starts.summarizePeriod(phase.From, phase.Scheduled)
+			report.Phases = append(report.Phases, phase)
 		}
 	}
 	addPhase("founding", Interval{initAt, initAt}, foundedAt)
@@ -109,11 +114,22 @@ func (r *run) listPhases() []trace.Phase {
 	return []trace.Phase{{Name: "warm-up", Until: r.header.MeasureFrom}, {Name: "measured phase", From: r.header.MeasureFrom, Until: r.header.End}}
 }
 
+// isFirstStart reports whether start is the one that the join of h names.
+func (h *host) isFirstStart(start *request) bool {
+	return h.join.Container != "" && start.container == h.join.Container
+}
+
 // forEachStart visits the allocations that were scheduled in [period.From, period.Until).
+// That of a joiner counts as scheduled with its join.
 func (r *run) forEachStart(period Interval, visit func(*host, *request)) {
 	for _, h := range r.hosts {
 		for index := range h.requests {
-			if start := &h.requests[index]; !start.isRelease && period.From <= start.scheduled && start.scheduled < period.Until && start.Outcome != localapi.NotSent {
+			start := &h.requests[index]
+			scheduled := start.scheduled
+			if h.isFirstStart(start) {
+				scheduled = h.join.At
+			}
+			if !start.isRelease && period.From <= scheduled && scheduled < period.Until && start.Outcome != localapi.NotSent {
 				visit(h, start)
 			}
 		}

@@ -31,6 +31,7 @@ func TestPhaseSeparatesTheTailFromTheFirstMachines(t *testing.T) {
 		b.addRecord(history.Propagation, "", 99, history.Detail{Arrivals: []history.Arrival{
 			{Offset: 1, First: toOffset(20), Last: toOffset(20) + delay, IsReceived: index > 0},
 			{Offset: 2, First: toOffset(20), Last: toOffset(90), IsReceived: true},
+			{Offset: 3, First: toOffset(20) + delay, Last: toOffset(90), IsReceived: index != 5},
 		}})
 		b.addFinalState()
 		paths = append(paths, b.writeFile(t))
@@ -44,7 +45,7 @@ func TestPhaseSeparatesTheTailFromTheFirstMachines(t *testing.T) {
 	}, burst.First)
 	require.InDelta(t, 50, burst.Tail.StealPercent, 1e-9)
 	require.Equal(t, "final agreement", report.Time.Phases[1].Name)
-	require.Equal(t, Completion{Half: 4, Ninety: 8, Last: 9}, report.Time.SlowRecordSpread, "a key without an author is not timed")
+	require.Equal(t, Completion{Half: 4, Ninety: 8, Last: 9}, report.Time.SlowRecordSpread, "a key is timed only from its author")
 	require.Equal(t, 1, report.PropagationMilliseconds.Count)
 }
 

@@ -15,21 +15,27 @@ type recordKey struct {
 // propagation runs from the first appearance of a record until the last host had it.
 type propagation struct {
 	Interval
-	// isAuthored is false for a key that only receivers logged, such as the remainder of a
-	// split range in a joiner's pull. Such a key seems to spread as slowly as joiners appear.
-	isAuthored bool
+	// authoredAt is the earliest time of a machine on which a host logged the record as its own, or never.
+	authoredAt history.Microseconds
 }
 
 // addArrivals merges the arrivals of one machine.
 func (r *run) addArrivals(arrivals []history.Arrival) {
 	for _, arrival := range arrivals {
-		key, merged := recordKey{arrival.Offset, arrival.Version}, propagation{Interval{arrival.First, arrival.Last}, !arrival.IsReceived}
+		key, merged := recordKey{arrival.Offset, arrival.Version}, propagation{Interval{arrival.First, arrival.Last}, arrival.First}
+		if arrival.IsReceived {
+			merged.authoredAt = never
+		}
 		if known, isKnown := r.propagations[key]; isKnown {
-			merged = propagation{Interval{min(known.From, merged.From), max(known.Until, merged.Until)}, known.isAuthored || merged.isAuthored}
+			merged = propagation{Interval{min(known.From, merged.From), max(known.Until, merged.Until)}, min(known.authoredAt, merged.authoredAt)}
 		}
 		r.propagations[key] = merged
 	}
 }
+
+// isAuthored is false for a key that receivers logged before any author, such as the remainder
+// of a split range in a joiner's pull. Such a key seems to spread as slowly as joiners appear.
+func (r *run) isAuthored(record propagation) bool { return record.authoredAt <= record.From+r.skew }
 
 // wereRecordsTimed reports whether every machine timed the records that were created
 // in period, and found one. A machine that was destroyed before the end times none.
@@ -50,7 +56,7 @@ func (r *run) wereRecordsTimed(period Interval) bool {
 // had not reached every host, and how much later the last of them had.
 func (r *run) measureRecordsInTransit(at history.Microseconds, isOnlyAuthored bool) (count int, duration history.Microseconds) {
 	for _, propagation := range r.propagations {
-		if propagation.overlapsInterval(Interval{at, at}) && (propagation.isAuthored || !isOnlyAuthored) {
+		if propagation.overlapsInterval(Interval{at, at}) && (r.isAuthored(propagation) || !isOnlyAuthored) {
 			count, duration = count+1, max(duration, propagation.Until-at)
 		}
 	}
@@ -59,7 +65,7 @@ func (r *run) measureRecordsInTransit(at history.Microseconds, isOnlyAuthored bo
 
 // isUndisturbed reports whether an author logged the record, and no partition delayed it.
 func (r *run) isUndisturbed(record propagation) bool {
-	return record.isAuthored && !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlapsInterval(record.Interval) })
+	return r.isAuthored(record) && !slices.ContainsFunc(r.partitions, func(partition partitionPeriod) bool { return partition.overlapsInterval(record.Interval) })
 }
 
 // measurePropagation times each undisturbed record, from its creation.

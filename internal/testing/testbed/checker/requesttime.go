@@ -66,7 +66,7 @@ func (r *run) measureRequests() (reports []RequestReport) {
 		}
 		timed, kind := timedStart{request: start, host: h, from: start.scheduled}, localStart
 		switch {
-		case h.join.Container != "" && start.container == h.join.Container:
+		case h.isFirstStart(start):
 			kind, timed.from, timed.launch = joinerStart, h.join.At, h.join.CompletedAt()-h.join.At
 		case start.isSynthetic || h.wasDown(Interval{start.scheduled, start.Until}):
 			return

@@ -23,6 +23,9 @@ func (b *textBuilder) addPhases(time checker.TimeReport) {
 	b.addDistribution("round trip, ms", time.RoundTripMilliseconds)
 	for _, phase := range time.Phases {
 		b.addRow(phase.Name, "from %.1f s, scheduled for %.1f s: %s", phase.From.Seconds(), phase.Scheduled.Seconds(), formatCompletion(phase.Completion))
+		if phase.Starts.StartCount > 0 {
+			b.addStarts("  starts", phase.Starts)
+		}
 		b.addMachineUse("first", phase.First)
 		b.addMachineUse("last", phase.Tail)
 	}

@@ -158,12 +158,10 @@ func (g *Generator) scheduleLargeFleetScript() {
 	g.scheduleTemporaryBurst(90*second, 115*second)
 	g.scheduleMassJoin(130*second, 190*second)
 	g.scheduleFill(135*second, 195*second, 0.92-stableShare)
-	g.header.Phases = []trace.Phase{
-		{Name: "warm-up", Until: 80_000},
-		{Name: "steady load", From: 80_000, Until: 90_000},
-		{Name: "burst", From: 90_000, Until: 90_000 + trace.ToMilliseconds(g.parameters.BurstDuration)},
-		{Name: "mass join", From: 130_000, Until: 190_000},
-	}
+	g.addPhase("warm-up", 0, 80*second)
+	g.addPhase("steady load", 80*second, 10*second)
+	g.addPhase("burst", 90*second, g.parameters.BurstDuration)
+	g.addPhase("mass join", 130*second, 60*second)
 }
 
 // scheduleLargeFleetFaultsScript adds a mass failure during the burst, and a split during the mass join.
@@ -171,6 +169,36 @@ func (g *Generator) scheduleLargeFleetFaultsScript() {
 	g.scheduleLargeFleetScript()
 	g.scheduleMassFailure(93*time.Second, 0)
 	g.scheduleSplit(150*time.Second, 170*time.Second, SplitIsolate)
+}
+
+// addPhase names the load of duration from start for the report.
+func (g *Generator) addPhase(name string, start, duration time.Duration) {
+	g.header.Phases = append(g.header.Phases, trace.Phase{Name: name, From: trace.ToMilliseconds(start), Until: trace.ToMilliseconds(start + duration)})
+}
+
+// scheduleRateRampScript doubles the start rate every 20 s at 90% full, and then returns to the first rate.
+func (g *Generator) scheduleRateRampScript() {
+	const second, step = time.Second, 20 * time.Second
+	factors := []float64{1, 2, 4, 8, 16, 1}
+	stableShare := g.scheduleLargeFleetWarmUp(10*second + time.Duration(len(factors))*step)
+	g.scheduleFill(80*second, 88*second, 0.9-stableShare)
+	for index, factor := range factors {
+		start := 90*second + time.Duration(index)*step
+		g.scheduleTurnover(start, start+step, (factor-1)*g.parameters.StartsPerMinute/60)
+		g.addPhase(fmt.Sprintf("%g times the rate", factor), start, step)
+	}
+}
+
+// scheduleFillRampScript raises the fill every 30 s, within 10 s.
+func (g *Generator) scheduleFillRampScript() {
+	const second, step = time.Second, 30 * time.Second
+	fills := []float64{0.92, 0.95, 0.97, 0.99}
+	stableShare := g.scheduleLargeFleetWarmUp(time.Duration(len(fills)) * step)
+	for index, fill := range fills {
+		start := 80*second + time.Duration(index)*step
+		g.scheduleFill(start, start+10*second, fill-stableShare)
+		g.addPhase(fmt.Sprintf("%.0f%% full", 100*fill), start, step)
+	}
 }
 
 // scheduleHoldoutScript has the same rates in another order and shape. The starts move between a few hosts,

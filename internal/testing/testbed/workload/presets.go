@@ -168,6 +168,10 @@ func ListPresets() []Preset {
 		withLargeFleet((*Generator).scheduleLargeFleetScript, zoneWeights...))
 	addPreset("zones-faults", "zones with a mass failure during the burst and a split during the mass join",
 		withLargeFleet((*Generator).scheduleLargeFleetFaultsScript, zoneWeights...))
+	addPreset("rate-ramp", "the hosts of zones at 90% full, with 1 to 16 times its start rate",
+		withLargeFleet((*Generator).scheduleRateRampScript, zoneWeights...))
+	addPreset("fill-ramp", "the hosts and the start rate of zones, from 92% to 99% full",
+		withLargeFleet((*Generator).scheduleFillRampScript, zoneWeights...))
 	addPreset("depots", "the load of zones, in 3 data centres and 300 depots on thin links",
 		withLargeFleet((*Generator).scheduleLargeFleetScript, 3, 2, 1), func(p *Parameters) { p.DepotCount = 34 })
 	addPreset("holdout", "16,000 hosts under another load, for final figures only: never tune to it",
