@@ -36,7 +36,6 @@ type Monitor struct {
 	// ignoreFailuresUntil is when the dials that failed with this host's own storage stop counting.
 	ignoreFailuresUntil time.Duration
 	queries             *query.Client[livenessAnswer]
-	probes              map[uint64]*Probe
 	splits              map[hostid.Domain]*splitDetector
 	// linked holds the peers with a gossip link or a standing link.
 	linked map[hostid.Node]bool
@@ -49,7 +48,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	m := &Monitor{
 		environment: environment, network: network, replica: state, host: host,
 		queries: query.NewClient[livenessAnswer](environment, network, messaging.KindLivenessRequest),
-		probes:  map[uint64]*Probe{}, splits: map[hostid.Domain]*splitDetector{}, linked: map[hostid.Node]bool{},
+		splits:  map[hostid.Domain]*splitDetector{}, linked: map[hostid.Node]bool{},
 	}
 	m.storage = storageWatch{Monitor: m, expiries: map[hostid.Node]time.Duration{}}
 	m.storage.announceTask = env.NewTask(environment, m.storage.announceFailure)

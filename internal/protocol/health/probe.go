@@ -59,6 +59,8 @@ type livenessAnswer struct {
 	Host  struct {
 		ID hostid.ID `cbor:"1,keyasint,omitzero"`
 	} `cbor:"2,keyasint"`
+	// isUnsynced marks a converted unsyncedAnswer.
+	isUnsynced bool
 }
 
 // unsyncedAnswer says only that the host runs, so it does not wait for the log.
@@ -76,49 +78,59 @@ func (p *Probe) IsAlive(id hostid.ID) bool {
 }
 
 // CountProbes returns the number of running probes.
-func (m *Monitor) CountProbes() int { return len(m.probes) }
+func (m *Monitor) CountProbes() int { return m.queries.CountRunning() }
 
 // StartProbe asks the targets of probe until they answer or its timeout has passed.
 func (m *Monitor) StartProbe(probe *Probe) {
+	probe.monitor, probe.identities = m, map[hostid.Node]hostid.ID{}
+	isRepeat := false
 	question := query.Query[livenessAnswer]{
-		Targets: probe.Targets, Timeout: probe.Timeout, IsSufficient: probe.IsSufficient,
+		Targets: probe.Targets, Timeout: probe.Timeout, IsSufficient: probe.IsSufficient, HandleAnswer: probe.recordAnswer,
 		BuildRequest: func(token uint64, _ time.Duration) any {
-			if m.probes[token] != nil {
-				probe.AskDeclaredHosts()
+			if isRepeat {
+				probe.askDeclaredHosts(livenessRequest{token})
 			}
+			isRepeat = true
 			return livenessRequest{token}
 		},
-		HandleAnswer: func(from hostid.Node, answer *livenessAnswer) (bool, error) {
-			probe.identities[from] = answer.Host.ID
-			return true, nil
-		},
-		Done: func(result query.Result) {
-			probe.Close()
-			probe.Done(result.Answered)
-		},
+		Done: func(result query.Result) { probe.Done(result.Answered) },
 	}
 	if probe.IsSampled {
 		question.Send = m.createSampledSender()
 	} else if !probe.IsCommand {
 		question.Send = m.sendAutomaticProbe
 	}
-	m.registerProbe(probe, m.queries.Start(question))
+	probe.token = m.queries.Start(question)
 }
 
-// OpenProbe returns a probe that only the caller's AskDeclaredHosts sends, and that only its Close ends.
+// OpenProbe asks the hosts of declared once, in a way that does not depend on their disks.
+// Only the result's Repeat asks them again, and only its Close ends it.
 func (m *Monitor) OpenProbe(declared []hostid.ID) *Probe {
-	probe := &Probe{Declared: declared}
-	m.registerProbe(probe, m.environment.Random.Uint64())
+	probe := &Probe{Declared: declared, monitor: m, identities: map[hostid.Node]hostid.ID{}}
+	for _, id := range declared {
+		probe.Targets = append(probe.Targets, id.Node)
+	}
+	probe.token = m.queries.Start(query.Query[livenessAnswer]{
+		Targets: probe.Targets, HandleAnswer: probe.recordAnswer,
+		BuildRequest: func(token uint64, _ time.Duration) any { return livenessRequest{token} },
+		Send:         func(_ []hostid.Node, _ bool, request any) { probe.askDeclaredHosts(request) },
+	})
 	return probe
 }
 
-func (m *Monitor) registerProbe(probe *Probe, token uint64) {
-	probe.monitor, probe.token, probe.identities = m, token, map[hostid.Node]hostid.ID{}
-	m.probes[token] = probe
-}
+// Repeat asks the silent hosts again.
+func (p *Probe) Repeat() { p.monitor.queries.Repeat(p.token) }
 
 // Close makes the probe ignore further answers.
-func (p *Probe) Close() { delete(p.monitor.probes, p.token) }
+func (p *Probe) Close() { p.monitor.queries.Cancel(p.token) }
+
+// recordAnswer accepts only an ordinary answer, which tells whether the identity has ended.
+func (p *Probe) recordAnswer(from hostid.Node, answer *livenessAnswer) (isAccepted bool, err error) {
+	if _, hasAnswered := p.identities[from]; !hasAnswered || !answer.isUnsynced {
+		p.identities[from] = answer.Host.ID
+	}
+	return !answer.isUnsynced, nil
+}
 
 func (m *Monitor) sendAutomaticProbe(pending []hostid.Node, isRepeat bool, request any) {
 	if len(pending) > maxUnicastCount {
@@ -139,8 +151,8 @@ func (m *Monitor) createSampledSender() func(pending []hostid.Node, isRepeat boo
 	}
 }
 
-// AskDeclaredHosts asks the silent ones of Declared over connections that wait for neither host's log.
-func (p *Probe) AskDeclaredHosts() {
+// askDeclaredHosts asks the silent ones of Declared over connections that wait for neither host's log.
+func (p *Probe) askDeclaredHosts(request any) {
 	silent := slices.DeleteFunc(slices.Clone(p.Declared), func(id hostid.ID) bool {
 		_, hasAnswered := p.identities[id.Node]
 		return hasAnswered
@@ -151,7 +163,7 @@ func (p *Probe) AskDeclaredHosts() {
 		slices.Reverse(silent)
 	}
 	for _, id := range silent[:min(len(silent), maxUnsyncedCount)] {
-		p.monitor.network.SendUnsynced(id.Node, messaging.KindUnsyncedRequest, livenessRequest{p.token})
+		p.monitor.network.SendUnsynced(id.Node, messaging.KindUnsyncedRequest, request)
 	}
 }
 
@@ -188,12 +200,8 @@ func (m *Monitor) answerProbe(from hostid.Node, kind messaging.Kind, request *li
 	m.network.Send(from, kind, answer)
 }
 
-// handleUnsyncedAnswer never replaces an ordinary answer, which tells whether the identity has ended.
-func (m *Monitor) handleUnsyncedAnswer(from hostid.Node, answer *unsyncedAnswer) error {
-	if probe := m.probes[answer.Token]; probe != nil {
-		if _, hasAnswered := probe.identities[from]; !hasAnswered {
-			probe.identities[from] = answer.ID
-		}
-	}
-	return nil
+func (m *Monitor) handleUnsyncedAnswer(from hostid.Node, unsynced *unsyncedAnswer) error {
+	answer := &livenessAnswer{isUnsynced: true}
+	answer.Host.ID = unsynced.ID
+	return m.queries.HandleAnswer(unsynced.Token, from, answer)
 }

@@ -110,7 +110,6 @@ func (c *coordinator) startRound() {
 		c.network.Broadcast(messaging.Fleet, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot})
 	}
 	r.declared = c.health.OpenProbe(r.listDeclaredHosts())
-	r.declared.AskDeclaredHosts()
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -216,7 +215,7 @@ func (r *round) repeatPoll() {
 		r.waveNumber = min(r.waveNumber+1, maxWaveCount)
 	}
 	r.repeatRequest(targets, messaging.KindPoll, r.createDirectPoll())
-	r.declared.AskDeclaredHosts()
+	r.declared.Repeat()
 }
 
 func (r *round) createDirectPoll() poll {

@@ -50,12 +50,10 @@ func (e *execution[Answer]) startProbes() {
 	}
 }
 
-// stopProbes returns the silent hosts.
-func (e *execution[Answer]) stopProbes() paxos.NodeSet {
+func (e *execution[Answer]) stopProbes() {
 	if e.probeTask != nil {
 		e.probeTask.Cancel()
 	}
-	return e.silent
 }
 
 func (e *execution[Answer]) sendProbe() {

@@ -1,6 +1,5 @@
-// Package query asks a set of hosts one question, and reports which of them answered
-// by a deadline. It is the only retry loop of the operators' commands and of the
-// liveness polls. It never interprets silence: the caller receives the silent hosts.
+// Package query asks a set of hosts one question, matches their answers to it, and repeats it for
+// those that have not answered. It never interprets silence: the caller receives the silent hosts.
 package query
 
 import (
@@ -34,8 +33,12 @@ type Query[Answer any] struct {
 	// IsBroadcast sends the first attempt to every host, so that hosts outside Targets answer
 	// too. A broadcast without Targets repeats that, and runs until its timeout.
 	IsBroadcast bool
-	// Timeout ends the query when no new answer has arrived for that long.
+	// Timeout ends the query when no new answer has arrived for that long. If it is 0, only the
+	// answers or Client.Cancel end the query.
 	Timeout time.Duration
+	// Interval, if not 0, is the time between attempts. Otherwise that follows from Timeout, and grows.
+	// If both are 0, only Client.Repeat starts another attempt.
+	Interval time.Duration
 	// SpreadsAnswers gives each attempt a spread of spreadPerHost for each awaited answer.
 	SpreadsAnswers bool
 	// BuildRequest returns the body of one attempt. Each answer must repeat id, and may
@@ -50,7 +53,7 @@ type Query[Answer any] struct {
 	Probe *Probe[Answer]
 	// IsSufficient, if not nil, ends the query before all targets have answered.
 	IsSufficient func(answered paxos.NodeSet) bool
-	// Done is called once, in a later event than Client.Start.
+	// Done, if not nil, is called once, in a later event than Client.Start, unless the query is canceled.
 	Done func(Result)
 }
 
@@ -112,6 +115,22 @@ func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
 	return e.id
 }
 
+// Repeat sends another attempt of the query id now, unless that has ended.
+func (c *Client[Answer]) Repeat(id uint64) {
+	if e := c.running[id]; e != nil {
+		e.sendAttempt()
+	}
+}
+
+// Cancel ends the query id, unless that has ended. Its later answers are dropped.
+func (c *Client[Answer]) Cancel(id uint64) {
+	if e := c.running[id]; e != nil {
+		e.task.Cancel()
+		e.stopProbes()
+		delete(c.running, id)
+	}
+}
+
 // HandleAnswer passes answer to the query id, unless that has ended.
 func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answer) error {
 	e := c.running[id&^probeBit]
@@ -141,9 +160,16 @@ func (e *execution[Answer]) getRemainingTime() time.Duration {
 	return min(e.answeredAt+e.Timeout, e.startedAt+deadlineFactor*e.Timeout) - e.client.environment.Now()
 }
 
-// handleTimer starts no attempt whose answers would have less than half an interval to arrive.
+// hasTimedOut allows no attempt without an Interval whose answers would have less than half the first interval to arrive.
+func (e *execution[Answer]) hasTimedOut() bool {
+	if e.Interval > 0 {
+		return e.Timeout > 0 && e.getRemainingTime() <= 0
+	}
+	return e.attemptCount >= minAttemptCount && e.getRemainingTime() < e.getFirstInterval()/2
+}
+
 func (e *execution[Answer]) handleTimer() {
-	if e.attemptCount >= minAttemptCount && e.getRemainingTime() < e.getFirstInterval()/2 {
+	if e.hasTimedOut() {
 		e.finishQuery()
 	} else {
 		e.sendAttempt()
@@ -159,8 +185,13 @@ func (e *execution[Answer]) computeSpread() time.Duration {
 
 func (e *execution[Answer]) sendAttempt() {
 	e.attemptCount++
-	spread, backoff := e.computeSpread(), min((e.client.environment.Now()-e.startedAt)/4, e.getRemainingTime())
-	e.task.Reschedule(spread + max(e.getFirstInterval(), backoff))
+	spread := e.computeSpread()
+	if e.Interval > 0 {
+		e.task.Reschedule(spread + e.Interval)
+	} else if e.Timeout > 0 {
+		backoff := min((e.client.environment.Now()-e.startedAt)/4, e.getRemainingTime())
+		e.task.Reschedule(spread + max(e.getFirstInterval(), backoff))
+	}
 	e.sendToPending(e.BuildRequest(e.id, spread), e.attemptCount == 1)
 }
 
@@ -178,7 +209,9 @@ func (e *execution[Answer]) sendToPending(request any, isFirst bool) {
 }
 
 func (e *execution[Answer]) finishQuery() {
-	e.task.Cancel()
-	delete(e.client.running, e.id)
-	e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending)), Silent: e.stopProbes()})
+	isCanceled := e.client.running[e.id] == nil
+	e.client.Cancel(e.id)
+	if !isCanceled && e.Done != nil {
+		e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending)), Silent: e.silent})
+	}
 }

@@ -178,3 +178,43 @@ func TestQueryWaitsForAHostOnlyWhileItAnswersProbes(t *testing.T) {
 		require.InDelta(t, test.expectedEnd, f.endedAt, float64(maxFirstInterval/2), name)
 	}
 }
+
+// startTimedQuery returns a fixture whose query of host 1 has the given timing.
+func startTimedQuery(timeout, interval time.Duration) *fixture {
+	f := &fixture{}
+	f.client = NewClient[bool](&env.Environment{Loop: clock.NewLoop(&f.Scheduler, 1, func() {}), Random: rand.New(rand.NewPCG(1, 2))}, f, 0)
+	f.id = f.client.Start(Query[bool]{
+		Targets: []hostid.Node{1}, IsBroadcast: true, Timeout: timeout, Interval: interval,
+		BuildRequest: func(uint64, time.Duration) any { return nil },
+		HandleAnswer: func(_ hostid.Node, isAccepted *bool) (bool, error) { return *isAccepted, nil },
+		Done:         func(result Result) { f.results, f.endedAt = append(f.results, result), f.Now() },
+	})
+	return f
+}
+
+func TestQueryWithoutATimeoutRepeatsUntilItsAnswer(t *testing.T) {
+	f := startTimedQuery(0, time.Second)
+	f.scheduleAnswer(t, time.Minute+time.Millisecond, 1, true)
+	require.Empty(t, f.awaitResult(t).Unanswered)
+	require.Len(t, f.attempts, 61)
+}
+
+func TestQueryWhoseIntervalIsItsTimeoutHasOneAttempt(t *testing.T) {
+	f := startTimedQuery(testTimeout, testTimeout)
+	require.Equal(t, []hostid.Node{1}, f.awaitResult(t).Unanswered)
+	require.Len(t, f.attempts, 1)
+	require.Equal(t, testTimeout, f.endedAt)
+}
+
+func TestCallerRepeatsAndCancelsAQueryWithoutTimers(t *testing.T) {
+	f := startTimedQuery(0, 0)
+	require.False(t, f.RunNext(time.Hour))
+	f.client.Repeat(f.id)
+	f.client.Cancel(f.id)
+	f.client.Repeat(f.id)
+	isAccepted := true
+	require.NoError(t, f.client.HandleAnswer(f.id, 1, &isAccepted))
+	require.Len(t, f.attempts, 2)
+	require.Empty(t, f.results)
+	require.Zero(t, f.client.CountRunning())
+}

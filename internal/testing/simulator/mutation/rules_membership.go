@@ -7,7 +7,7 @@ var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation
 // membershipMutations remove the rules for failed disks, evidence, restarts and empty sites.
 var membershipMutations = []Mutation{
 	removeRule("failed-disk-is-silence",
-		returnEarly("protocol/health/probe.go", "AskDeclaredHosts()", ""),
+		returnEarly("protocol/health/probe.go", "askDeclaredHosts(request any)", ""),
 		returnEarly("protocol/health/storage.go", "announceFailure()", "")),
 	removeRule("sealed-grant-is-adopted",
 		Edit{"protocol/ownership/rules.go", "register.Kind() != ring.Grant || sealed == nil", "true"}),
