@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 const (
@@ -68,12 +69,10 @@ type Replicator struct {
 	task      *env.Task
 	// hasGrown means that NotifyGrowth has been called since the last plan.
 	hasGrown atomic.Bool
-	// isReading means that the next request is being read from the store.
-	isReading bool
-	// pending is the request that awaits the answer of pendingHolder, or nil.
-	pending       *copyRequest
-	pendingHolder hostid.Node
-	appendCount   int
+	// isCopying means that a request is being read from the store, or awaits its answer.
+	isCopying   bool
+	queries     *query.Client[copyAnswer]
+	appendCount int
 	// flushWaiters are called once the host's own segments need no request.
 	flushWaiters []func()
 }
@@ -83,7 +82,10 @@ func NewReplicator(host Host) *Replicator {
 	r := &Replicator{Host: host}
 	r.task = env.NewTask(host.Environment, r.sendNextRequest)
 	messaging.Register(host.Network, messaging.KindHistoryCopy, r.handleRequest)
-	messaging.Register(host.Network, messaging.KindHistoryCopyAnswer, r.handleAnswer)
+	r.queries = query.NewClient[copyAnswer](host.Environment, host.Network, messaging.KindHistoryCopy)
+	messaging.Register(host.Network, messaging.KindHistoryCopyAnswer, func(from hostid.Node, answer *copyAnswer) error {
+		return r.queries.HandleAnswer(answer.ID, from, answer)
+	})
 	host.State.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
 			r.scheduleCopy()
@@ -109,9 +111,7 @@ func (r *Replicator) scheduleCopy() {
 // Flush copies the host's own segments at once. It calls done when that has ended, or cannot begin.
 func (r *Replicator) Flush(done func()) {
 	r.flushWaiters = append(r.flushWaiters, done)
-	if r.pending == nil {
-		r.task.Reschedule(0)
-	}
+	r.task.Reschedule(0)
 }
 
 // selectNextHolder returns 0 if no reachable holder needs the segments of source from this host.
@@ -168,14 +168,9 @@ func (r *Replicator) planCopies() (plan copyPlan) {
 	return plan
 }
 
-// sendNextRequest also runs when the pending request times out.
 func (r *Replicator) sendNextRequest() {
-	if r.isReading {
+	if r.isCopying {
 		return
-	}
-	if r.pending != nil {
-		r.Environment.Counters.Increment("timeline.copy_timeouts")
-		r.recordSizes(nil)
 	}
 	r.hasGrown.Store(false)
 	plan := r.planCopies()
@@ -191,26 +186,41 @@ func (r *Replicator) sendNextRequest() {
 		}
 		return
 	}
-	request := &copyRequest{ID: r.Environment.Random.Uint64(), Parts: plan.parts}
 	isKnown := make([]bool, len(plan.parts))
 	for index, planned := range plan.parts {
 		isKnown[index] = r.copies[planned.Segment].isKnown
 	}
-	r.isReading = true
+	r.isCopying = true
 	r.RunInBackground(func() {
 		for _, id := range plan.obsolete {
 			_ = r.Store.Delete(id) // The next plan repeats it.
 		}
-		readParts(r.Store, request.Parts, isKnown)
+		readParts(r.Store, plan.parts, isKnown)
 	}, func() {
-		r.isReading = false
-		if len(request.Parts) == 0 {
-			r.scheduleCopy()
+		if len(plan.parts) > 0 {
+			r.sendParts(plan.holder, plan.parts)
 			return
 		}
-		r.pending, r.pendingHolder = request, plan.holder
-		r.Network.Send(plan.holder, messaging.KindHistoryCopy, request)
-		r.task.Reschedule(copyTimeout)
+		r.isCopying = false
+		r.scheduleCopy()
+	})
+}
+
+// sendParts makes one attempt. A later plan repeats it, possibly for another holder.
+func (r *Replicator) sendParts(holder hostid.Node, parts []part) {
+	var sizes []int64
+	r.queries.Start(query.Query[copyAnswer]{
+		Targets: []hostid.Node{holder}, Timeout: copyTimeout, Interval: copyTimeout,
+		BuildRequest: func(id uint64, _ time.Duration) any { return &copyRequest{ID: id, Parts: parts} },
+		HandleAnswer: func(from hostid.Node, answer *copyAnswer) (isAccepted bool, err error) {
+			if from != holder || len(answer.Sizes) != len(parts) {
+				return false, fmt.Errorf("timeline: host %s has answered with %d sizes, but %d parts were sent to host %s",
+					from, len(answer.Sizes), len(parts), holder)
+			}
+			sizes = answer.Sizes
+			return true, nil
+		},
+		Done: func(query.Result) { r.finishCopy(holder, parts, sizes) },
 	})
 }
 
@@ -225,9 +235,8 @@ func readParts(store Store, parts []part, isKnown []bool) {
 	}
 }
 
-// recordSizes ends the pending request. sizes is nil after a timeout.
-func (r *Replicator) recordSizes(sizes []int64) (hasProgressed bool) {
-	for index, sent := range r.pending.Parts {
+func (r *Replicator) recordSizes(parts []part, sizes []int64) (hasProgressed bool) {
+	for index, sent := range parts {
 		remote := r.copies[sent.Segment]
 		if sizes == nil || sizes[index] < 0 {
 			remote.retryDelay = retryPolicy.ComputeNextDelay(remote.retryDelay)
@@ -237,26 +246,24 @@ func (r *Replicator) recordSizes(sizes []int64) (hasProgressed bool) {
 		hasProgressed = hasProgressed || !remote.isKnown || remote.size != sizes[index]
 		remote.size, remote.isKnown, remote.retryDelay = sizes[index], true, 0
 	}
-	r.pending = nil
 	return hasProgressed
 }
 
-func (r *Replicator) handleAnswer(from hostid.Node, answer *copyAnswer) error {
-	if r.pending == nil || answer.ID != r.pending.ID || from != r.pendingHolder {
-		return nil
-	}
-	if len(answer.Sizes) != len(r.pending.Parts) {
-		return fmt.Errorf("timeline: an answer has %d sizes for %d parts", len(answer.Sizes), len(r.pending.Parts))
-	}
+// finishCopy schedules the next request. sizes is nil after a timeout.
+func (r *Replicator) finishCopy(holder hostid.Node, parts []part, sizes []int64) {
+	r.isCopying = false
 	byteCount, bytesPerSecond := 0, remoteCopyRate
-	for _, sent := range r.pending.Parts {
+	for _, sent := range parts {
 		byteCount += len(sent.Data)
 	}
-	if peer, isLinked := r.Network.FindLinkedPeer(from); isLinked && HashSite(peer.Site) == r.Self.SiteHash {
+	if peer, isLinked := r.Network.FindLinkedPeer(holder); isLinked && HashSite(peer.Site) == r.Self.SiteHash {
 		bytesPerSecond = localCopyRate
 	}
-	hasProgressed := r.recordSizes(answer.Sizes)
+	hasProgressed := r.recordSizes(parts, sizes)
 	switch {
+	case sizes == nil:
+		r.Environment.Counters.Increment("timeline.copy_timeouts")
+		r.task.Reschedule(0)
 	case len(r.flushWaiters) > 0 && hasProgressed:
 		r.task.Reschedule(0)
 	case hasProgressed:
@@ -264,7 +271,6 @@ func (r *Replicator) handleAnswer(from hostid.Node, answer *copyAnswer) error {
 	default:
 		r.task.Reschedule(r.Environment.AddJitter(copyInterval))
 	}
-	return nil
 }
 
 // handleRequest refuses a segment unless this host is a holder under its own member tables. So two
