@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/query"
 )
 
 // A witness counts only once it has answered a request. The answer is
@@ -28,12 +29,12 @@ type ChangeCounts interface {
 }
 
 type witnessRequest struct {
-	// Incarnation keeps an answer to an earlier process from counting.
-	Incarnation uint64 `cbor:"1,keyasint"`
+	// QueryID is random, so an answer to an earlier process does not count.
+	QueryID uint64 `cbor:"1,keyasint"`
 }
 
 type witnessAnswer struct {
-	Incarnation uint64 `cbor:"1,keyasint"`
+	QueryID uint64 `cbor:"1,keyasint"`
 	// ChangeCount is the highest count of the requester that the witness knows.
 	ChangeCount uint64 `cbor:"2,keyasint,omitempty"`
 	IsConfirmed bool   `cbor:"3,keyasint,omitempty"`
@@ -47,32 +48,36 @@ type witnessAnswer struct {
 // carry the messages of an unconfirmed host. It must precede Start.
 func (v *Verifier) ConnectNetwork(network messaging.Network, counts ChangeCounts) {
 	v.network, v.counts, v.voterReachedAt = network, counts, make(map[hostid.Node]time.Duration)
+	v.queries = query.NewClient[witnessAnswer](v.environment, network, messaging.KindWitnessRequest)
 	messaging.Register(network, messaging.KindWitnessRequest, v.handleRequest)
 	messaging.Register(network, messaging.KindWitnessAnswer, v.handleAnswer)
 }
 
-// requestAnswers repeats its requests, because an unconfirmed witness may reach more voters or get confirmed.
-func (v *Verifier) requestAnswers() {
-	if v.progress.Phase == Confirmed {
-		return
-	}
-	hasQuorum := v.hasVoterQuorum()
-	for index := range v.witnesses {
-		known := &v.witnesses[index]
-		if (known.hasAnswered && (known.isConfirmed || hasQuorum)) || !v.isNeighbor(known.node) || !v.isDue(known.nextRequestAt-v.environment.Now()) {
-			continue
-		}
-		known.nextRequestAt = v.environment.Now() + requestInterval
-		v.network.Send(known.node, messaging.KindWitnessRequest, witnessRequest{v.self.Incarnation})
-	}
-	if len(v.overlay.Neighbors()) > 0 {
-		v.task.ScheduleWithin(requestInterval)
-	}
+// askWitness repeats its request to v.witnesses[index] until that has answered as a confirmed host,
+// because an unconfirmed one may reach more voters or get confirmed.
+func (v *Verifier) askWitness(index int) {
+	node := v.witnesses[index].node
+	v.witnesses[index].queryID = v.queries.Start(query.Query[witnessAnswer]{
+		Targets: []hostid.Node{node}, Interval: requestInterval,
+		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
+		Send: func(_ []hostid.Node, _ bool, request any) {
+			if v.isNeighbor(node) && (!v.witnesses[index].hasAnswered || !v.hasVoterQuorum()) {
+				v.network.Send(node, messaging.KindWitnessRequest, request)
+			}
+		},
+		HandleAnswer: func(from hostid.Node, answer *witnessAnswer) (isAccepted bool, err error) {
+			if from != node {
+				return false, nil
+			}
+			v.recordAnswer(&v.witnesses[index], answer)
+			return v.witnesses[index].isConfirmed, nil
+		},
+	})
 }
 
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
-		Incarnation: request.Incarnation, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
+		QueryID: request.QueryID, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
 		IsRingBusy: v.activity.isBusy(v.environment),
 	})
 	return nil
@@ -81,13 +86,15 @@ func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) erro
 func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 	isStale := answer.ChangeCount > v.counts.GetCount(v.self.Node)
 	v.counts.RelayCount(v.self.Node, answer.ChangeCount)
-	index := slices.IndexFunc(v.witnesses, func(known witness) bool { return known.node == from })
-	if isStale || index < 0 || answer.Incarnation != v.self.Incarnation {
+	if isStale {
 		return nil
 	}
-	v.witnesses[index].hasAnswered = true
+	return v.queries.HandleAnswer(answer.QueryID, from, answer)
+}
+
+func (v *Verifier) recordAnswer(known *witness, answer *witnessAnswer) {
+	known.hasAnswered, known.isConfirmed = true, known.isConfirmed || answer.IsConfirmed
 	v.hasBusyWitness = v.hasBusyWitness || answer.IsRingBusy
-	v.witnesses[index].isConfirmed = v.witnesses[index].isConfirmed || answer.IsConfirmed
 	for voter, age := range answer.VoterAges {
 		reachedAt := v.environment.Now() - min(max(age, 0), maxVoterAge)
 		if previous, found := v.voterReachedAt[voter]; !found || reachedAt > previous {
@@ -95,7 +102,6 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 		}
 	}
 	v.updatePhase()
-	return nil
 }
 
 // listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended.

@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/query"
 )
 
 const (
@@ -101,6 +102,7 @@ type Verifier struct {
 	hasSeeds     bool
 	network      messaging.Network
 	counts       ChangeCounts
+	queries      *query.Client[witnessAnswer]
 
 	progress Progress
 	// startedAt is a time of clock, and loopStartedAt the same instant as a loop time.
@@ -263,7 +265,10 @@ func (v *Verifier) handleSuperseded(clone messaging.Peer) {
 }
 
 func (v *Verifier) updatePhase() {
-	v.requestAnswers()
+	if v.progress.Phase != Confirmed && len(v.overlay.Neighbors()) > 0 {
+		// No event reports a change of the adjacent members, the seeds' addresses or a witness's admission.
+		v.task.ScheduleWithin(requestInterval)
+	}
 	switch {
 	case v.progress.Phase == Confirmed:
 	case !v.awaitsProbe() && v.isWitnessed():
@@ -293,6 +298,11 @@ func (v *Verifier) setPhase(next Phase) {
 	if v.progress.Phase != next && v.supersededReason == "" {
 		v.environment.Counters.Increment("verification." + string(next))
 		v.progress.Phase = next
+		if next == Confirmed {
+			for _, known := range v.witnesses {
+				v.queries.Cancel(known.queryID)
+			}
+		}
 		v.announceBoot()
 		v.handleChange()
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -18,8 +17,8 @@ type witness struct {
 	isConfirmed bool
 	comparedAt  time.Duration
 	// hasAnswered means that its answer has shown no higher change count than the host's.
-	hasAnswered   bool
-	nextRequestAt time.Duration
+	hasAnswered bool
+	queryID     uint64
 }
 
 func (v *Verifier) isNeighbor(node hostid.Node) bool {
@@ -31,12 +30,15 @@ func (v *Verifier) recordWitness(peer messaging.Peer) {
 	if v.progress.Phase == Confirmed || !v.isNeighbor(peer.Node) {
 		return
 	}
-	if !slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node }) {
+	if index := slices.IndexFunc(v.witnesses, func(known witness) bool { return known.node == peer.Node }); index >= 0 {
+		v.queries.Repeat(v.witnesses[index].queryID)
+	} else {
 		v.witnesses = append(v.witnesses, witness{
-			node: peer.Node, site: peer.Site, isConfirmed: v.overlay.IsNeighborConfirmed(peer.Node), comparedAt: v.clock.Now(), nextRequestAt: env.DistantPast,
+			node: peer.Node, site: peer.Site, isConfirmed: v.overlay.IsNeighborConfirmed(peer.Node), comparedAt: v.clock.Now(),
 		})
 		v.clock.MonitorStalls(2 * PeerTimeout)
 		v.probePreviousEndpoint()
+		v.askWitness(len(v.witnesses) - 1)
 	}
 	v.updatePhase()
 }

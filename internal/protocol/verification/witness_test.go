@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
@@ -26,6 +27,7 @@ type mockOverlay struct {
 	confirmed                []hostid.Node
 	successors, predecessors []hostid.Node
 	probes                   []func(isUndecided bool)
+	queryIDs                 map[hostid.Node]uint64
 }
 
 var siteByNode = map[hostid.Node]string{2: "a", 3: "a", 4: "b", 5: "b", 9: "b"}
@@ -61,23 +63,31 @@ func newMockOverlay(t *testing.T, nodesBySite ...[]hostid.Node) *mockOverlay {
 		require.NoError(t, state.StoreEpoch(first, 1))
 	}
 	loop := clock.NewLoop(&o.scheduler, 1, func() {})
-	o.Verifier = New(&env.Environment{Loop: loop, Counters: env.Counters{}}, env.NewActiveClock(loop, func(done func(error)) { done(nil) }), o, state, func() {})
-	o.ConnectNetwork(mockNetwork{}, mockNetwork{})
+	o.Verifier = New(&env.Environment{Loop: loop, Random: rand.New(rand.NewPCG(1, 1)), Counters: env.Counters{}}, env.NewActiveClock(loop, func(done func(error)) { done(nil) }), o, state, func() {})
+	o.queryIDs = map[hostid.Node]uint64{}
+	o.ConnectNetwork(mockNetwork{queryIDs: o.queryIDs}, mockNetwork{})
 	return o
 }
 
 // mockNetwork loses every message, and knows no change count.
-type mockNetwork struct{ messaging.Network }
+type mockNetwork struct {
+	messaging.Network
+	// queryIDs holds the ID in the latest request to each witness.
+	queryIDs map[hostid.Node]uint64
+}
+
+func (n mockNetwork) Send(to hostid.Node, _ messaging.Kind, request any) {
+	n.queryIDs[to] = request.(witnessRequest).QueryID
+}
 
 func (mockNetwork) SetHandler(messaging.Kind, messaging.Handler) {}
-func (mockNetwork) Send(hostid.Node, messaging.Kind, any)        {}
 func (mockNetwork) GetCount(hostid.Node) uint64                  { return 0 }
 func (mockNetwork) RelayCount(hostid.Node, uint64)               {}
 
 // answerAsWitness reports that the replica includes that of peer, and delivers the answer of peer.
 func (o *mockOverlay) answerAsWitness(peer messaging.Peer) {
 	o.recordWitness(peer)
-	_ = o.handleAnswer(peer.Node, &witnessAnswer{VoterAges: map[hostid.Node]time.Duration{peer.Node: 0}})
+	_ = o.handleAnswer(peer.Node, &witnessAnswer{QueryID: o.queryIDs[peer.Node], VoterAges: map[hostid.Node]time.Duration{peer.Node: 0}})
 }
 
 const unconfirmed time.Duration = -1
