@@ -1,14 +1,17 @@
 package command_test
 
 import (
-	"strings"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/advice"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/overlap"
+	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -71,7 +74,7 @@ func TestProbesEndWhenADomainIsClosedInItsFirstEpoch(t *testing.T) {
 	lostHosts[2].Reboot()
 	cluster.RunFor(10 * time.Second)
 	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.Kind != messaging.KindPredecessorProbe {
+		if message.Kind != messaging.KindSplitPoll {
 			message.Deliver()
 		}
 	}
@@ -87,11 +90,60 @@ func TestProbesEndWhenADomainIsClosedInItsFirstEpoch(t *testing.T) {
 	require.Zero(t, countProbes(cluster, 10*time.Minute))
 }
 
-// countProbes reads the trace, because no probe of a destroyed host is delivered.
-func countProbes(cluster *simulator.Cluster, duration time.Duration) int {
-	var trace strings.Builder
-	cluster.Options.Trace = &trace
+// countProbes reads a counter, because no probe of a destroyed host is delivered.
+func countProbes(cluster *simulator.Cluster, duration time.Duration) uint64 {
+	initialCount := cluster.SumCounters()["joiners.probes_started"]
 	cluster.RunFor(duration)
-	cluster.Options.Trace = nil
-	return strings.Count(trace.String(), ": probe{Joiner:")
+	return cluster.SumCounters()["joiners.probes_started"] - initialCount
+}
+
+// leaveFalseJoiner makes every host remember a destroyed joiner with the name of a running member.
+func leaveFalseJoiner(t *testing.T) (cluster *simulator.Cluster, observer, member *simulator.Host) {
+	t.Helper()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 3)
+	observer, member = sites[1][0], sites[0][3]
+	joiner := cluster.AddHost("a")
+	joiner.Crash()
+	joiner.Config.Name, joiner.Kernel.Network = member.Config.Name, overlap.Network{ServiceCIDRs: []netip.Prefix{reservedPrefix}}
+	joiner.Start()
+	cluster.RunFor(30 * time.Second)
+	joiner.Destroy()
+	require.Len(t, observer.Node.Joiners.ListJoiners(), 1)
+	return cluster, observer, member
+}
+
+func TestLostProbeOfAPredecessorIsRepeatedWithoutAnotherEpoch(t *testing.T) {
+	cluster, observer, member := leaveFalseJoiner(t)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind != messaging.KindSplitPoll || message.To != member {
+			message.Deliver()
+		}
+	}
+	cluster.AddHost("a")
+	require.Positive(t, countProbes(cluster, 5*time.Minute))
+	entries := observer.Node.Joiners.ListJoiners()
+	require.Len(t, entries, 1, "only an answer ends the entry")
+	polled := observer.Node.Replica.Epoch(entries[0].Predecessor.Domain)
+
+	cluster.InterceptMessage = nil
+	cluster.RunFor(20 * time.Second)
+	require.Same(t, polled, observer.Node.Replica.Epoch(polled.Domain))
+	require.Empty(t, observer.Node.Joiners.ListJoiners())
+}
+
+func TestPredecessorAnswersTheProbeOfClusterVersion4(t *testing.T) {
+	cluster, observer, member := leaveFalseJoiner(t)
+	type probe struct {
+		Joiner   joiners.Joiner `cbor:"1,keyasint"`
+		IsAnswer bool           `cbor:"2,keyasint,omitempty"`
+	}
+	var answers []probe
+	messaging.Register(observer.Node.Network, messaging.KindPredecessorProbe, func(_ hostid.Node, answer *probe) error {
+		answers = append(answers, *answer)
+		return nil
+	})
+	joiner := observer.Node.Joiners.ListJoiners()[0]
+	observer.Node.Network.Send(member.Node.Peer().Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
+	cluster.RunFor(time.Second)
+	require.Equal(t, []probe{{joiner, true}}, answers)
 }

@@ -20,8 +20,8 @@ const (
 	maxUnsyncedCount = 512
 	// sampleCount is the number of targets of each attempt of a sampled probe.
 	sampleCount = 2
-	// maxUnicastCount is the most targets that an automatic probe dials. It floods its own site for more.
-	maxUnicastCount = 4 * epoch.MaxVoterCount
+	// MaxUnicastCount is the most targets that an automatic probe dials. It floods its own site for more.
+	MaxUnicastCount = 4 * epoch.MaxVoterCount
 )
 
 // Probe asks hosts whether they are running. Unlike the poll of a round, it decides nothing.
@@ -133,7 +133,7 @@ func (p *Probe) recordAnswer(from hostid.Node, answer *livenessAnswer) (isAccept
 }
 
 func (m *Monitor) sendAutomaticProbe(pending []hostid.Node, isRepeat bool, request any) {
-	if len(pending) > maxUnicastCount {
+	if len(pending) > MaxUnicastCount {
 		m.network.Multicast(messaging.Site, pending, messaging.KindSplitPoll, request)
 	} else {
 		m.SendAttempt(pending, isRepeat, messaging.KindSplitPoll, request)

@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/health"
 	"ringlet/internal/protocol/hoststate"
 )
 
@@ -61,6 +62,7 @@ type List struct {
 	network     messaging.Network
 	state       *replica.Replica
 	syncLog     func(sequence uint64, done func(error))
+	startProbe  func(*health.Probe)
 	probeTask   *env.Task
 	// probeRetryDelay is the delay after the latest probes.
 	probeRetryDelay time.Duration
@@ -72,12 +74,15 @@ type List struct {
 }
 
 // New registers the list's handlers with network.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica, syncLog func(sequence uint64, done func(error))) *List {
-	l := &List{environment: environment, network: network, state: state, syncLog: syncLog}
+func New(
+	environment *env.Environment, network messaging.Network, state *replica.Replica,
+	syncLog func(sequence uint64, done func(error)), startProbe func(*health.Probe),
+) *List {
+	l := &List{environment: environment, network: network, state: state, syncLog: syncLog, startProbe: startProbe}
 	l.unflooded = hoststate.NewPublisher(environment, 0, network.DrawFloodDelay, l.floodJoiners)
-	l.probeTask = env.NewTask(environment, l.sendProbes)
+	l.probeTask = env.NewTask(environment, l.startProbes)
 	messaging.Register(network, messaging.KindJoiners, l.handleFlood)
-	messaging.Register(network, messaging.KindPredecessorProbe, l.handleProbe)
+	messaging.Register(network, messaging.KindPredecessorProbe, l.answerPredecessorProbe)
 	network.Subscribe(messaging.Observer{Connected: l.recordLink})
 	return l
 }

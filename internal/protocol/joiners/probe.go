@@ -8,6 +8,8 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/health"
 )
 
 // An entry is false if its predecessor has run after the joiner's link opened. Only an answer from
@@ -16,12 +18,12 @@ import (
 // probeDelayPerMember spreads the probes of all hosts.
 const probeDelayPerMember = 5 * time.Millisecond
 
-// probeBackoff separates the unanswered probes in a domain's first epoch. A founder
-// drops a probe that arrives before it has joined, and no further round may follow.
+// probeBackoff separates the unanswered probes. A host drops one that arrives before it has joined
+// or been confirmed, and no further round may follow.
 var probeBackoff = backoff.Policy{Initial: 250 * time.Millisecond, Limit: 16 * time.Second}
 
-// probe asks the predecessor of Joiner whether it runs. The answer is the same message with IsAnswer.
-type probe struct {
+// predecessorProbe is what a daemon of 4c224661 sends instead of a liveness probe. The answer is the same message with IsAnswer.
+type predecessorProbe struct {
 	Joiner   Joiner `cbor:"1,keyasint"`
 	IsAnswer bool   `cbor:"2,keyasint,omitempty"`
 }
@@ -36,29 +38,44 @@ func (l *List) needsProbe(joiner Joiner) bool {
 func (l *List) scheduleProbes(domain hostid.Domain) {
 	isDue := func(joiner Joiner) bool { return joiner.Predecessor.Domain == domain && l.needsProbe(joiner) }
 	if !l.probeTask.IsScheduled() && slices.ContainsFunc(l.joiners, isDue) {
-		l.probeTask.Reschedule(l.environment.DrawDelay(probeDelayPerMember * time.Duration(l.state.CountMembers())))
+		l.probeTask.Reschedule(l.drawProbeDelay())
 	}
 }
 
-func (l *List) sendProbes() {
+func (l *List) drawProbeDelay() time.Duration {
+	return l.environment.DrawDelay(probeDelayPerMember * time.Duration(l.state.CountMembers()))
+}
+
+func (l *List) startProbes() {
 	l.probeRetryDelay = probeBackoff.ComputeNextDelay(l.probeRetryDelay)
-	for _, joiner := range l.ListJoiners() {
-		if !l.needsProbe(joiner) {
-			continue
+	due := slices.DeleteFunc(l.ListJoiners(), func(joiner Joiner) bool { return !l.needsProbe(joiner) })
+	for batch := range slices.Chunk(due, health.MaxUnicastCount) {
+		probe := &health.Probe{Timeout: health.HostTimeout, Done: func(answered paxos.NodeSet) { l.finishProbe(batch, answered) }}
+		for _, joiner := range batch {
+			probe.Targets = append(probe.Targets, joiner.Predecessor.Node)
 		}
-		l.network.Send(joiner.Predecessor.Node, messaging.KindPredecessorProbe, probe{Joiner: joiner})
+		l.environment.Counters.Increment("joiners.probes_started")
+		l.startProbe(probe)
+	}
+}
+
+// finishProbe takes the entries that existed when the probe began.
+func (l *List) finishProbe(probed []Joiner, answered paxos.NodeSet) {
+	for _, joiner := range probed {
+		switch {
+		case !slices.Contains(l.joiners, joiner):
+		case answered[joiner.Predecessor.Node]:
+			l.commitChange(change{Joiner: joiner, IsRemoved: true})
 		// A closed domain keeps its last epoch, in which a destroyed member stays active.
-		if domain := joiner.Predecessor.Domain; l.state.Epoch(domain).Number == 1 && !l.state.IsClosed(domain) {
-			l.probeTask.ScheduleWithin(l.probeRetryDelay)
+		case !l.state.IsClosed(joiner.Predecessor.Domain):
+			l.probeTask.ScheduleWithin(l.probeRetryDelay + l.drawProbeDelay())
 		}
 	}
 }
 
-func (l *List) handleProbe(from hostid.Node, message *probe) error {
+func (l *List) answerPredecessorProbe(from hostid.Node, message *predecessorProbe) error {
 	if !message.IsAnswer {
-		l.network.Send(from, messaging.KindPredecessorProbe, probe{message.Joiner, true})
-	} else if from == message.Joiner.Predecessor.Node && slices.Contains(l.joiners, message.Joiner) {
-		l.commitChange(change{Joiner: message.Joiner, IsRemoved: true})
+		l.network.Send(from, messaging.KindPredecessorProbe, predecessorProbe{message.Joiner, true})
 	}
 	return nil
 }

@@ -172,7 +172,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts, duplicates.NewResolver(host, n.Gate, config.Interfaces))
 	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
-	n.Joiners = joiners.New(environment, n.Network, n.Replica, config.SyncLog)
+	n.Joiners = joiners.New(environment, n.Network, n.Replica, config.SyncLog, n.Membership.GetHealth().StartProbe)
 	return n
 }
 
