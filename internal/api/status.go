@@ -89,6 +89,8 @@ type Site struct {
 	PooledCount int `json:"pooled_count,omitempty"`
 	// FreeEstimate comes from the matchmakers, and omits the pools. It is a few seconds old, and 0 for an unreachable site.
 	FreeEstimate int `json:"free_estimate"`
+	// AllocatedEstimate comes from the same reports as FreeEstimate. It is 0 if IsFreeAveraged.
+	AllocatedEstimate int `json:"allocated_estimate"`
 	// IsFreeUnknown means that the free counts of most of the site's hosts are missing, as during a split.
 	IsFreeUnknown bool `json:"free_unknown,omitempty"`
 	// IsFreeAveraged means that only the sum of all small sites is known. FreeEstimate is this site's part of it, by host count.

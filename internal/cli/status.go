@@ -108,13 +108,14 @@ func printSites(text *printer, sites []api.Site) {
 	}
 }
 
-// formatUsedShare leaves out the stranded addresses, whose use is unknown.
+// formatUsedShare compares two counts of the same age. OwnedCount is newer than they are, so
+// its difference from FreeEstimate would count the addresses that have just arrived as used.
 func formatUsedShare(site api.Site) string {
-	reachableCount := site.OwnedCount - site.StrandedCount - site.PooledCount
-	if site.IsFreeUnknown || reachableCount <= 0 {
+	usableCount := site.AllocatedEstimate + site.FreeEstimate
+	if site.IsFreeUnknown || usableCount == 0 {
 		return "unknown"
 	}
-	return "~" + formatShare(max(0, reachableCount-site.FreeEstimate), reachableCount)
+	return "~" + formatShare(site.AllocatedEstimate, usableCount)
 }
 
 func formatFreeEstimate(site api.Site) string {
@@ -133,6 +134,10 @@ func sumSites(sites []api.Site) api.Site {
 		total.StrandedCount += site.StrandedCount
 		total.PooledCount += site.PooledCount
 		total.FreeEstimate += site.FreeEstimate
+		total.AllocatedEstimate += site.AllocatedEstimate
+		if site.IsFreeAveraged {
+			total.AllocatedEstimate += max(0, site.OwnedCount-site.StrandedCount-site.PooledCount-site.FreeEstimate)
+		}
 		total.IsFreeUnknown = total.IsFreeUnknown || (site.IsFreeUnknown && !site.IsFreeAveraged)
 	}
 	return total

@@ -46,3 +46,21 @@ func TestStatusExplainsAFailedSeedToUsersOfTheChart(t *testing.T) {
 	require.Contains(t, output.String(), "while that seed restarts")
 	require.Contains(t, output.String(), "extraSeeds")
 }
+
+func TestUsedShareIgnoresAddressesThatArrivedAfterTheLastReport(t *testing.T) {
+	joined := api.Site{OwnedCount: 256}
+	require.Equal(t, "unknown", formatUsedShare(joined))
+	grown := api.Site{OwnedCount: 4000, AllocatedEstimate: 100, FreeEstimate: 900}
+	require.Equal(t, "~10.0%", formatUsedShare(grown))
+	// Only the free count of a small site is known elsewhere.
+	small := api.Site{OwnedCount: 1000, FreeEstimate: 700, IsFreeUnknown: true, IsFreeAveraged: true}
+	require.Equal(t, "~20.0%", formatUsedShare(sumSites([]api.Site{grown, small})))
+}
+
+func TestStatusShowsNoMoreFreeAddressesThanAPoolHas(t *testing.T) {
+	estimate := 257
+	pools := []api.PoolStatus{{Size: 256, ReachableFreeCount: &estimate}}
+	var output strings.Builder
+	require.NoError(t, (&application{output: &output}).printResult(pools, func(text *printer) { printPoolStatus(text, pools) }))
+	require.Contains(t, output.String(), "about 256 of 256 free")
+}

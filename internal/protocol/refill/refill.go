@@ -90,6 +90,12 @@ func (r *Refill) EstimateFreeCount(domain hostid.Domain) int {
 	return int(math.Round(r.findTotal(domain).computeMeanFree() * float64(r.topology.countActive(domain))))
 }
 
+// EstimateAllocatedCount is EstimateFreeCount for the allocated addresses.
+func (r *Refill) EstimateAllocatedCount(domain hostid.Domain) int {
+	total := r.findTotal(domain)
+	return total.HeldCount * r.topology.countActive(domain) / max(total.HostCount, 1)
+}
+
 // EstimateSpokeFreeCounts divides the free addresses of all spokes among their domains, by their numbers of hosts.
 // It is empty if the totals name every site, or lack a hub.
 func (r *Refill) EstimateSpokeFreeCounts() map[hostid.Domain]int {

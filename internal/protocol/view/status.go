@@ -87,14 +87,16 @@ func summarizeSites(host *node.Node, unreachable []reclaim.HostReport) []api.Sit
 	spokeFreeCounts := host.Refill.EstimateSpokeFreeCounts()
 	for _, newest := range host.Replica.Epochs() {
 		site, freeCount := getSite(newest.Site), host.Refill.EstimateFreeCount(newest.Domain)
+		allocatedCount := host.Refill.EstimateAllocatedCount(newest.Domain)
 		if host.Refill.MayLackReports(newest.Domain) {
 			site.IsFreeUnknown = true
 			if averageCount, isSpoke := spokeFreeCounts[newest.Domain]; isSpoke {
-				freeCount, site.IsFreeAveraged = averageCount, true
+				freeCount, allocatedCount, site.IsFreeAveraged = averageCount, 0, true
 			}
 		}
 		site.MemberCount += len(newest.Members)
 		site.FreeEstimate += freeCount
+		site.AllocatedEstimate += allocatedCount
 	}
 	for name, explanation := range host.Reclaimer.ListMissingQuorums() {
 		getSite(name).QuorumError = explanation

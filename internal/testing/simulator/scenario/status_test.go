@@ -24,3 +24,14 @@ func TestStatusNeverShowsMoreFreeAddressesThanASiteOwns(t *testing.T) {
 		s.Equal(9, observer.Node.CountMembers())
 	})
 }
+
+func TestStatusEstimatesTheAllocationsOfEachSite(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		busy, observer := s.AddHosts("a", 3)[0], s.AddHosts("b", 3)[0]
+		s.Bootstrap()
+		s.Equal(60, busy.AllocateMany(60))
+		s.RunFor(time.Minute)
+		sites := view.BuildOverview(observer.Node, view.BuildStatus(observer.Node)).Sites
+		s.Equal([]int{60, 0}, []int{sites[0].AllocatedEstimate, sites[1].AllocatedEstimate})
+	})
+}
