@@ -90,9 +90,10 @@ const (
 	KindHistoryCopyAnswer Kind = 0x6b
 )
 
-// Package endpoints.
+// Packages endpoints and hoststate.
 const (
-	KindEndpoint Kind = 0x70
+	KindEndpoint   Kind = 0x70
+	KindHostRecord Kind = 0x71
 )
 
 // Package joiners.
@@ -144,7 +145,7 @@ var deliveryClasses = indexClasses([][]Kind{
 		KindOrder, KindOrderResult, KindPoolMessage, KindClaimRequest, KindClaimReply, KindAuditPoll,
 		KindAuditReport, KindHistoryRequest, KindHistoryAnswer, KindHistoryCopy, KindHistoryCopyAnswer,
 		KindEndpoint, KindJoiners, KindPredecessorProbe, KindChallenge, KindChallengeAnswer, KindGatewayRequest,
-		KindGatewayAnswer,
+		KindGatewayAnswer, KindHostRecord,
 	},
 	stateless: {KindStorageFailure, KindUnsyncedRequest, KindUnsyncedAnswer},
 })
