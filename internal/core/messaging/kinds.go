@@ -90,10 +90,9 @@ const (
 	KindHistoryCopyAnswer Kind = 0x6b
 )
 
-// Packages endpoints and hoststate.
+// Package endpoints.
 const (
-	KindEndpoint   Kind = 0x70
-	KindHostRecord Kind = 0x71
+	KindEndpoint Kind = 0x70
 )
 
 // Package joiners.
@@ -145,7 +144,7 @@ var deliveryClasses = indexClasses([][]Kind{
 		KindOrder, KindOrderResult, KindPoolMessage, KindClaimRequest, KindClaimReply, KindAuditPoll,
 		KindAuditReport, KindHistoryRequest, KindHistoryAnswer, KindHistoryCopy, KindHistoryCopyAnswer,
 		KindEndpoint, KindJoiners, KindPredecessorProbe, KindChallenge, KindChallengeAnswer, KindGatewayRequest,
-		KindGatewayAnswer, KindHostRecord,
+		KindGatewayAnswer,
 	},
 	stateless: {KindStorageFailure, KindUnsyncedRequest, KindUnsyncedAnswer},
 })

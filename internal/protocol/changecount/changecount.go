@@ -55,7 +55,6 @@ type Host struct {
 	// HandleChange is called after a higher own count has been synced.
 	HandleChange func()
 	SyncLog      SyncLog
-	Records      *hoststate.Records
 }
 
 // Table publishes the host's own count, and holds the highest count that it has received of each other host.
@@ -97,10 +96,6 @@ func New(
 	t.relayed = hoststate.NewPublisher(environment, sendInterval, nil, t.sendRelayedCounts)
 	t.syncTask = env.NewTask(environment, t.saveCounts)
 	t.fleet = newFleetRelay(t)
-	host.Records.Subscribe(func(record hoststate.Record) {
-		t.raiseCount(record.Node, record.ChangeCount)
-		t.logRaisedCounts()
-	})
 	return t
 }
 
@@ -166,9 +161,7 @@ func (t *Table) sendOwnCount(count uint64, recipients []hostid.Node) {
 		t.fleet.scheduleOwnCount()
 		t.fleet.sendToNeighbors(countReport{OwnCount: count})
 	} else {
-		// A flood may be postponed, so the keepers get the count directly too.
 		t.sendReport(recipients, countReport{OwnCount: count})
-		t.host.Records.UpdateOwn(func(own *hoststate.Record) { own.ChangeCount = count })
 	}
 	t.host.HandleChange()
 }

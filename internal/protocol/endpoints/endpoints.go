@@ -33,20 +33,14 @@ type Directory struct {
 	state     *replica.Replica
 	getSelf   func() hostid.ID
 	endpoint  string
-	records   *hoststate.Records
 	publisher *hoststate.Publisher[hostid.ID, bool]
 	announced map[hostid.ID]announcement
 	observers []func(hostid.ID)
 }
 
 // New returns the Directory of the host at endpoint. It is idle until ScheduleAnnouncement.
-func New(
-	environment *env.Environment, network messaging.Network, state *replica.Replica,
-	records *hoststate.Records, getSelf func() hostid.ID, endpoint string,
-) *Directory {
+func New(environment *env.Environment, network messaging.Network, state *replica.Replica, getSelf func() hostid.ID, endpoint string) *Directory {
 	d := &Directory{network: network, state: state, getSelf: getSelf, endpoint: endpoint, announced: map[hostid.ID]announcement{}}
-	d.records = records
-	records.Subscribe(d.handleRecord)
 	d.publisher = hoststate.NewPublisher(environment, repeatInterval, network.DrawFloodDelay, d.repeatAnnouncement)
 	messaging.Register(network, messaging.KindEndpoint, d.handleAnnouncement)
 	network.Subscribe(messaging.Observer{Connected: d.correctPeer})
@@ -96,29 +90,7 @@ func (d *Directory) repeatAnnouncement(map[hostid.ID]bool) {
 	}
 }
 
-// handleRecord treats a record without an endpoint as the withdrawal of an announcement.
-func (d *Directory) handleRecord(record hoststate.Record) {
-	if record.Node == d.getSelf().Node {
-		return
-	}
-	if record.Endpoint != "" {
-		_ = d.handleAnnouncement(record.Node, &announcement{record.ID, record.ListedEndpoint, record.Endpoint}) // Records has checked the size.
-		return
-	}
-	for id, announced := range d.announced {
-		if id.Node == record.Node {
-			_ = d.handleAnnouncement(id.Node, &announcement{id, announced.ListedEndpoint, announced.ListedEndpoint})
-		}
-	}
-}
-
 func (d *Directory) sendAnnouncement() {
-	if d.records.IsEnabled() {
-		d.records.UpdateOwn(func(own *hoststate.Record) {
-			own.ID, own.ListedEndpoint, own.Endpoint = d.getSelf(), d.getListedEndpoint(d.getSelf()), d.endpoint
-		})
-		return
-	}
 	d.network.Broadcast(messaging.Fleet, messaging.KindEndpoint, announcement{d.getSelf(), d.getListedEndpoint(d.getSelf()), d.endpoint})
 }
 
@@ -126,7 +98,7 @@ func (d *Directory) sendAnnouncement() {
 // listed endpoint, and restarted, does not know that it must withdraw it.
 func (d *Directory) correctPeer(peer messaging.Peer) {
 	for id, announced := range d.announced {
-		if !d.records.IsEnabled() && id.Node == peer.Node && announced.Endpoint != peer.Endpoint {
+		if id.Node == peer.Node && announced.Endpoint != peer.Endpoint {
 			d.network.Send(peer.Node, messaging.KindEndpoint, announcement{ID: hostid.ID{Node: peer.Node}})
 			return
 		}

@@ -26,7 +26,6 @@ import (
 	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/endpoints"
 	"ringlet/internal/protocol/gate"
-	"ringlet/internal/protocol/hoststate"
 	"ringlet/internal/protocol/joiners"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/overlay"
@@ -108,7 +107,6 @@ type Node struct {
 	Claims     *claims.Claims
 	Endpoints  *endpoints.Directory
 
-	Records      *hoststate.Records
 	ChangeCounts *changecount.Table
 	Joiners      *joiners.List
 
@@ -141,9 +139,8 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
 	n.Reclaimer = reclaim.New(environment, n.Replica, n.Membership)
-	n.Records = hoststate.NewRecords(environment, n.Network, n.Replica)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, changecount.Host{
-		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog, Records: n.Records,
+		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog,
 		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound,
 	})
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
@@ -174,7 +171,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts, duplicates.NewResolver(host, n.Gate, config.Interfaces))
-	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Records, n.Membership.GetNewestOwnerID, config.Endpoint)
+	n.Endpoints = endpoints.New(environment, network, n.Replica, n.Membership.GetNewestOwnerID, config.Endpoint)
 	n.Joiners = joiners.New(environment, n.Network, n.Replica, config.SyncLog, n.Membership.GetHealth().StartProbe)
 	return n
 }
@@ -215,7 +212,6 @@ func (n *Node) Start(progress verification.Progress) error {
 	self := n.Peer()
 	n.Allocator.SetSite(n.config.Site)
 	n.startGate()
-	n.Records.Start(self.Node)
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
 	n.Replica.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
