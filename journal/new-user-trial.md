@@ -169,7 +169,7 @@ A model followed the README and the manual at e77de38a, before it read any code.
 
 - `make demo` and the by-hand example, without root. The demo passed every verdict in 28 s on three idle cores. Beside two builds on those cores, it missed `local_speed`.
 - VXLAN, the switch to BGP, and `check --connectivity`, which found a closed UDP port, an MTU that was too large, and BGP without IPv6.
-- Pools, `ringlet/addresses`, published ports after `nft flush ruleset`, the former address after a reboot, `drain`, `leave`, `adopt-state`, `key status`, a repeated `init`, and the reclaim of a dead host.
+- Pools, `ringlet/addresses`, published ports after `nft flush ruleset`, the former address after a reboot, `drain`, `leave`, `adopt-state`, `key status`, a repeated `init`, and the reclaim of a dead host. At a8e2e843, also the packaged fence hook, and `recover` with an inventory that had CRLF line ends.
 - Two small sites at 512 kbit/s that could not reach each other moved a static address between them.
 - The upgrade from the package of 4c224661, with running containers and their published ports.
 - The only duplicate came from a deliberately false `--destroyed`. The alarm named both containers, and one lost its interface.
@@ -185,21 +185,24 @@ A model followed the README and the manual at e77de38a, before it read any code.
 | `storage_failed` blamed a disk that took 40 ms, if the request had only 30 ms left. | Below 150 ms of disk time, half of what every wait leaves for the sync, the error is that of an overloaded daemon. | Counting the age of a running write would blame the disk for a starved writer again (N93). |
 | A dead seed was logged every minute for good. One that alternated between success and failure was logged up to 16 times a minute. | The interval doubles up to an hour, and survives a success. A new process still logs at once. | |
 | `--history-retention 30d` was refused, although the manual counts days. `--at` refused the offsets that journalctl and Podman print. | Accepted | |
-| A refused `pool add` pointed to listings without pools, and `status` said "257 of 256 free". | The message, and a limit | |
+| A refused `pool add` pointed to listings without pools, and the plan that `recover` prints for comparison omitted them. `status` said "257 of 256 free". | Both name the pools; a limit | |
 
 The findings about `storage_failed` and the seeds came from earlier runs, and were reproduced only in tests.
 
 ### Explaining the code from the manual
 
-The manual's account of why an address is held matched `core/hold/rules.go`, but only `internals/holds.md` has all twelve reasons, and the code's *quarantined* is the manual's *gated*. The table in `internals/storage.md` matched `TestDecisionTable` in every row that both have. It omits that a boot with a tmpfs over the data directory joins as a new host.
+The manual's account of why an address is held matched `core/hold/rules.go`, but only `internals/holds.md` has all twelve reasons, and the code's *quarantined* is the manual's *gated*. The table in `internals/storage.md` matched `TestDecisionTable` in every row that both have. It lacked the row of a tmpfs over the data directory, which it now has.
 
-### Not fixed
+### Left as it is
+
+Each of these messages is true, and no page promises otherwise.
 
 - For a minute after the installation, `status` lists a seed that started later as a failed connection. A link from that seed does not prove that one to it works.
 - Without root, the daemon warns that it cannot follow MAC addresses.
-- A key file with mode 0644 is accepted silently.
 - `history` lists a host of the previous release as not answering.
+
+The daemon also accepts a key file with mode 0644, which the manual tells the operator to avoid.
 
 ### Not tried
 
-The unit under systemd, the chart, Docker, containerd, `recover`, a fence hook, and links with a delay, since the kernel lacked `netem`.
+The unit under systemd, the chart, Docker, containerd, and links with a delay, since the kernel lacked `netem`.

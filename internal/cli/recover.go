@@ -135,6 +135,10 @@ func (c *recoverCommand) reportResult(result api.RecoverResult) error {
 			text.printLinef("No site is lost, and no address waits for a recovery. Check that this address plan has your latest changes:")
 			printBlocks(text, result.Plan)
 			printSection(text, "Reservations", result.Plan.Reservations, func(reservation api.Reservation) { text.printRow("", reservation.CIDR) })
+			if len(result.Plan.Pools) > 0 {
+				text.printRow()
+				printPools(text, result.Plan.Pools)
+			}
 			return
 		}
 		text.printLinef("The recovery has not finished. Locked addresses: %s.", formatCount(result.LockedCount))
