@@ -26,6 +26,7 @@ import (
 	"ringlet/internal/cli"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/runtime/history"
 	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/testbed/network"
 )
@@ -73,6 +74,8 @@ type hostState struct {
 	Version2 *version2State `json:"version_2,omitempty"`
 	// Replayed is nil before cluster version 3.
 	Replayed *replayedState `json:"replayed,omitempty"`
+	// Version5 is nil before cluster version 5.
+	Version5 *version5State `json:"version_5,omitempty"`
 	// HasLeft means that the host has left the cluster. Of the other fields, only Name and Endpoint are then set.
 	HasLeft bool `json:"has_left,omitempty"`
 }
@@ -119,6 +122,7 @@ func getHostState(t *testing.T, host *daemontest.Host) hostState {
 func newHost(t *testing.T, name, endpoint string, seeds ...*daemontest.Host) *daemontest.Host {
 	host := daemontest.NewHost(t, name, blockCIDR, seeds...)
 	host.Config.Listen, host.Config.MachineID = endpoint, "machine-"+name
+	host.Config.History = historyLimits
 	return host
 }
 
@@ -137,6 +141,9 @@ func TestDaemonOpensSavedDataDirectories(t *testing.T) {
 			joiner.WaitUntilServing()
 			finishEarlierRecovery(t, append(hosts, joiner))
 			requireWholePlanUsable(t, plan, joiner, hosts)
+			if _, err := os.Stat(filepath.Join("testdata", fixture.Name(), hosts[0].Config.Name, history.DirectoryName)); err == nil {
+				requireReleasesInHistory(t, joiner, hosts)
+			}
 		})
 	}
 }
@@ -178,6 +185,10 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 		if expected.Replayed != nil {
 			require.Equal(t, expected.Replayed, replayLog(t, copySavedHost(t, fixtureDirectory, expected)))
 			expected.Replayed = nil
+		}
+		if expected.Version5 != nil {
+			require.Equal(t, expected.Version5, readVersion5State(t, copySavedHost(t, fixtureDirectory, expected), getRecordPath(fixtureDirectory, expected.Name)))
+			expected.Version5 = nil
 		}
 		for index, member := range expected.Members {
 			// The first release stored the machine ID, but its API omitted it.
@@ -243,14 +254,28 @@ func requireAllocatedLast(t *testing.T, host *daemontest.Host, expected netip.Ad
 	defer host.Stop()
 	var last netip.Addr
 	overview := host.WaitUntil("the scan of the spooled release", func(overview api.Overview) bool { return overview.Kernel.GatedCount == 0 })
-	for index := range overview.FreeCount {
+	freeCount := overview.FreeCount
+	for _, pool := range overview.Pools {
+		freeCount -= pool.FreeCount
+	}
+	for index := range freeCount {
 		last = host.MustAllocate(fmt.Sprint("filler-", index))
 	}
 	require.Equal(t, expected, last)
 }
 
-// listUsableAddresses returns the addresses that plan allows for a request that names none.
-func listUsableAddresses(plan api.Plan) map[netip.Addr]bool {
+// findPool returns the name of the pool that has address, or else an empty string.
+func findPool(plan api.Plan, address netip.Addr) string {
+	for _, pool := range plan.Pools {
+		if slices.ContainsFunc(pool.Ranges, func(listed api.PoolRange) bool { return listed.CIDR.Contains(address) }) {
+			return pool.Name
+		}
+	}
+	return ""
+}
+
+// listUsableAddresses returns the addresses that plan allows for a request that names only pool, which may be empty.
+func listUsableAddresses(plan api.Plan, pool string) map[netip.Addr]bool {
 	usable := map[netip.Addr]bool{}
 	for _, block := range plan.Blocks {
 		unusable := slices.Clone(block.Exclusions)
@@ -258,7 +283,7 @@ func listUsableAddresses(plan api.Plan) map[netip.Addr]bool {
 			unusable = append(unusable, reservation.CIDR)
 		}
 		for address := block.CIDR.Addr(); block.CIDR.Contains(address); address = address.Next() {
-			if !slices.ContainsFunc(unusable, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
+			if findPool(plan, address) == pool && !slices.ContainsFunc(unusable, func(prefix netip.Prefix) bool { return prefix.Contains(address) }) {
 				usable[address] = true
 			}
 		}
@@ -268,7 +293,14 @@ func listUsableAddresses(plan api.Plan) map[netip.Addr]bool {
 
 // requireWholePlanUsable checks that joiner can allocate exactly the usable addresses that others do not hold.
 func requireWholePlanUsable(t *testing.T, plan api.Plan, joiner *daemontest.Host, others []*daemontest.Host) {
-	isFree := listUsableAddresses(plan)
+	requireWholePoolUsable(t, plan, "", joiner, others)
+	for _, pool := range plan.Pools {
+		requireWholePoolUsable(t, plan, pool.Name, joiner, others)
+	}
+}
+
+func requireWholePoolUsable(t *testing.T, plan api.Plan, pool string, joiner *daemontest.Host, others []*daemontest.Host) {
+	isFree := listUsableAddresses(plan, pool)
 	for _, host := range others {
 		for _, address := range host.ListAddresses() {
 			delete(isFree, address)
@@ -276,12 +308,12 @@ func requireWholePlanUsable(t *testing.T, plan api.Plan, joiner *daemontest.Host
 	}
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
 		for len(isFree) > 0 && !t.Failed() {
-			allocation, err := joiner.Allocate(t.Context(), fmt.Sprint("new-", len(isFree)), netip.Addr{})
+			allocation, err := joiner.AllocateFromPool(t.Context(), fmt.Sprint("new-", pool, len(isFree)), pool, netip.Addr{})
 			require.NoError(attempt, err)
-			assert.True(t, isFree[allocation.Address], "%s is held, excluded or reserved", allocation.Address)
+			assert.True(t, isFree[allocation.Address], "%s is held, excluded, reserved or in another pool", allocation.Address)
 			delete(isFree, allocation.Address)
 		}
 	}, waitTimeout, pollInterval)
-	_, err := joiner.Allocate(t.Context(), "excess", netip.Addr{})
+	_, err := joiner.AllocateFromPool(t.Context(), "excess", pool, netip.Addr{})
 	daemontest.RequireCode(t, api.NoSpace, err)
 }

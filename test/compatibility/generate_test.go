@@ -48,11 +48,13 @@ func TestGenerateFixture(t *testing.T) {
 	hosts := startImportedCluster(t, "a-1", "a-2", "b-1", "a-3", "a-4", "b-2", "b-3")
 	survivors, founder, reclaimed, lostVoters := hosts[:4], hosts[0], hosts[4], hosts[5:]
 	for _, host := range hosts {
-		for _, id := range []string{"web", "cni/network/container/eth0", "docker/" + strings.Repeat("A", 26), "größe 1/%", "released", spooledID} {
+		for _, id := range []string{"web", "cni/network/container/eth0", "docker/" + strings.Repeat("A", 26), "größe 1/%", releasedID, spooledID} {
 			allocateAddress(t, host, id, netip.Addr{})
 		}
 	}
 	extendPlan(t, founder)
+	addPools(t, survivors)
+	fragmentRing(t, survivors)
 	releasedPins := map[string]netip.Addr{}
 	for _, host := range survivors {
 		allocateWithAttributes(t, host, "named")
@@ -61,9 +63,11 @@ func TestGenerateFixture(t *testing.T) {
 	}
 	forceSnapshot(t, founder)
 	allocateWithAttributes(t, founder, "named-in-tail")
+	allocateFromPool(t, founder, "in-storage-in-tail", "storage")
 	staticAddress := netip.MustParseAddr("10.48.0.33")
 	postOperation(t, founder, api.PlanChangePath, api.PlanChange{Reserved: &api.Reservation{CIDR: netip.PrefixFrom(staticAddress, 29).Masked(), IsStatic: true}})
 	allocateAddress(t, survivors[2], "static", staticAddress)
+	endNestedReservation(t, founder, staticAddress.Next())
 
 	leaver := newFixtureHost(t, "a-5", formatEndpoint(len(hosts)), founder).Start()
 	leaver.WaitUntilServing()
@@ -80,10 +84,11 @@ func TestGenerateFixture(t *testing.T) {
 	postOperation(t, founder, api.ClearConflictsPath, nil)
 	rebootAtEndpoint(t, survivors[3], formatEndpoint(len(hosts)+1))
 	for _, host := range survivors {
-		require.NoError(t, host.Release(t.Context(), "released"))
+		require.NoError(t, host.Release(t.Context(), releasedID))
 	}
-	time.Sleep(idleDuration)
+	waitUntilRingIsStable(t, survivors[1])
 	absentState := stopHosts(t, survivors[1])
+	logClaims(t, founder, survivors[3], absentState[0].Allocations["web"])
 	for _, voter := range lostVoters {
 		voter.Stop()
 	}
@@ -92,13 +97,24 @@ func TestGenerateFixture(t *testing.T) {
 	postOperation(t, founder, api.RecoverPath, api.RecoverRequest{PollID: poll.PollID, Inventory: []string{"a-1", "a-2", "a-3", "b-1"}})
 	time.Sleep(idleDuration)
 	transferAddress(t, founder, survivors[3]) // No round reports this grant.
-	time.Sleep(idleDuration)
+	waitUntilRingIsStable(t, founder)
 	states := slices.Insert(stopHosts(t, founder, survivors[2], survivors[3]), 1, absentState...)
 	for _, state := range states {
 		state.Version2.ReleasedPin = releasedPins[state.Name]
 	}
 	states = append(states, hostState{Name: leaver.Config.Name, Endpoint: leaver.Config.Listen, HasLeft: true})
-	saveFixture(t, filepath.Join("testdata", *fixtureName), append(slices.Clone(survivors), leaver), states)
+	outputDirectory := filepath.Join("testdata", *fixtureName)
+	saveFixture(t, outputDirectory, append(slices.Clone(survivors), leaver), states)
+	savePortMappings(t, outputDirectory)
+	requireVersion5Content(t, founder, states[0].Version5)
+}
+
+// waitUntilRingIsStable returns once the ring of host has not changed for idleDuration.
+func waitUntilRingIsStable(t *testing.T, host *daemontest.Host) {
+	for digest, deadline := "", time.Now().Add(2*waitTimeout); digest != host.GetOverview().RingDigest; time.Sleep(idleDuration) {
+		require.True(t, time.Now().Before(deadline), "the ring of %s keeps changing", host.Config.Name)
+		digest = host.GetOverview().RingDigest
+	}
 }
 
 // rebootAtEndpoint makes host defer its addresses.
@@ -203,6 +219,10 @@ func stopHosts(t *testing.T, hosts ...*daemontest.Host) (states []hostState) {
 	for _, host := range hosts {
 		host.Stop()
 	}
+	for index, host := range hosts {
+		require.Equal(t, states[index].RingDigest, fmt.Sprintf("%016x", restoreNode(t, host).Replica.Ring().Digest()),
+			"the ring of %s has changed between its listing and the stop; repeat the generation", host.Config.Name)
+	}
 	return states
 }
 
@@ -213,14 +233,25 @@ func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host,
 		dataDirectory := host.Config.Storage.DataDirectory
 		if !states[index].HasLeft {
 			states[index].Replayed = replayLog(t, host)
+			states[index].Version5 = readVersion5State(t, host, findLocationRecord(t, host))
 			t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
 			require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID, Uptime: spool.ReadUptime()}))
 		}
 		require.NoError(t, os.CopyFS(filepath.Join(outputDirectory, host.Config.Name), os.DirFS(dataDirectory)))
+		if !states[index].HasLeft {
+			copyFile(t, findLocationRecord(t, host), getRecordPath(outputDirectory, host.Config.Name))
+		}
 	}
 	encoded, err := json.MarshalIndent(states, "", "  ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, expectedFileName), append(encoded, '\n'), 0o600))
+}
+
+func findLocationRecord(t *testing.T, host *daemontest.Host) (path string) {
+	paths, err := filepath.Glob(filepath.Join(host.Config.Storage.LocationDirectory, "ringlet-location-*.json"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	return paths[0]
 }
 
 // newFixtureHost returns a host whose data holds no identifier of the machine that generates it.
