@@ -54,6 +54,9 @@ func TestGenerateFixtureWithSeal(t *testing.T) {
 		require.Eventually(t, func() bool { return getEpochNumber(t, founder) > number }, waitTimeout, time.Millisecond)
 	}
 	time.Sleep(idleDuration)
+	// The other hosts have the seal and the recorded counts only in deltas.
+	forceSnapshot(t, founder)
+	waitUntilRingIsStable(t, founder)
 	states := append(stopHosts(t, survivors...), blockerStates...)
 	require.NotEmpty(t, listSealedAddresses(restoreNode(t, founder)), "a round has suspended no host; repeat the generation")
 	saveFixture(t, filepath.Join("testdata", *fixtureName+"-seal"), slices.Concat(survivors, blockers), states)
