@@ -96,7 +96,7 @@ func hashCheckpoints(restored *node.Node) string {
 	waves, hash := restored.Replica.History(), sha256.New()
 	for _, checkpoint := range waves.ListCheckpoints() {
 		uncovered, isBounded := waves.ListUncovered(checkpoint.Coverage, math.MaxInt32)
-		_, _ = fmt.Fprintln(hash, uint64(checkpoint.Base), uint64(checkpoint.ID), isBounded, block.NewSet(uncovered...).ToArray())
+		_, _ = fmt.Fprintln(hash, checkpoint.Base, checkpoint.ID, isBounded, block.NewSet(uncovered...).ToArray())
 	}
 	return fmt.Sprintf("%.8x", hash.Sum(nil))
 }
