@@ -7,3 +7,5 @@ An independent history found it in all four clusters that kept a host of 4c22466
 Below cluster version 5, a host whose last order brought no grant now searches by itself once it accepts pinned addresses, as 4c224661 does. The reproduction went from 24 refusals in 48 starts to none. `TestUpgradedHostsGetTheLastPinnedAddressesOfAnOldHost` fails without the change.
 
 **Cost.** Until the version is raised, a start that has waited 0.6 s can cause a search by its own host, within the budget of floods. We did not measure that in a large fleet.
+
+**Later.** [N464](n464-relayed-last-resort.md) replaced this fix.

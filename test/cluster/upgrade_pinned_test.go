@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
@@ -12,8 +13,15 @@ import (
 // The old host's reports omit its pinned addresses, and it rejects a request for one that a matchmaker relays.
 func TestUpgradedHostsGetTheLastPinnedAddressesOfAnOldHost(t *testing.T) {
 	t.Parallel()
-	const hostCount = 12
-	f := startReleasedCluster(t, hostCount)
+	for _, siteSizes := range [][]int{{12}, {2, 2, 2}, {4, 4}} {
+		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
+			t.Parallel()
+			requireLastPinnedAddressesUsable(t, startReleasedCluster(t, siteSizes...))
+		})
+	}
+}
+
+func requireLastPinnedAddressesUsable(t *testing.T, f *fixture) {
 	owner, upgraded := f.Hosts()[0], f.Hosts()[1:]
 	for _, host := range upgraded {
 		f.upgradeHost(host)

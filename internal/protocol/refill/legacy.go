@@ -59,6 +59,16 @@ func isLegacyPeer(host *transfer.Host, node hostid.Node) bool {
 	return isLinked && !peer.MaxVersion.Supports(replica.FeatureMatchmakerHierarchy)
 }
 
+// mayRejectRelayedRequest reports whether selected may be a donor of commit 4c224661,
+// which drops a spaceRequest whose sender is not its recipient.
+func mayRejectRelayedRequest(host *transfer.Host, selected *source) bool {
+	if selected.scope != scopeHost || host.State.Supports(replica.FeatureMatchmakerHierarchy) {
+		return false
+	}
+	_, isLinked := host.Network.FindLinkedPeer(selected.node)
+	return !isLinked || isLegacyPeer(host, selected.node)
+}
+
 // encodeOrder returns the message for sent.
 func encodeOrder(host *transfer.Host, sent order) (messaging.Kind, any) {
 	hasFilter := len(sent.Spans) > 0 || sent.IsLastResort || sent.SamplingPeriod > 0

@@ -67,7 +67,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		if selected.isForeign() {
 			exports.ExportCount += part.Count
 		}
-		if m.isCollected(selected, part) && m.host.IsOwnDomain(part.Recipient.ID.Domain) {
+		if m.isCollected(selected, part) && m.host.IsOwnDomain(part.Recipient.ID.Domain) && m.host.Owner.NeedsExport(part.Recipient) {
 			exports.ExportCount, exports.IsSuspended = exports.ExportCount+part.Count, true
 		}
 		m.forwardPart(selected, part)
@@ -132,22 +132,29 @@ func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
 	return m.host.Owner.NeedsExport(recipient) && m.sender.CanOrder() && m.sender.CanGiveTo(recipient)
 }
 
-// isCollected is false for a last resort, because a pinned address would lose its pin even if its export never started.
+// isCollected is true for a last resort only if selected may reject a relayed one,
+// because a pinned address loses its pin even if its export never starts.
 func (m *matchmaker) isCollected(selected *source, part order) bool {
-	isOtherLocalSource := selected.scope < scopeSite && !selected.isForeign() && selected.node != m.host.Member.Self().Node
-	return isOtherLocalSource && !part.IsLastResort && m.canCollectFor(part.Recipient)
+	self := m.host.Member.Self().Node
+	if selected.node == self || part.Recipient.ID.Node == self {
+		return false
+	}
+	if part.IsLastResort {
+		return mayRejectRelayedRequest(m.host, selected) && m.sender.CanOrder() && m.sender.CanGiveTo(part.Recipient)
+	}
+	return selected.scope < scopeSite && !selected.isForeign() && m.canCollectFor(part.Recipient)
 }
 
-// collectPart orders part for this host, and exports each grant to the recipient. The
+// collectPart orders part for this host, and transfers each grant to the recipient. The
 // exports of many donors thereby share quorum writes, and no donor has to dial the voters.
 func (m *matchmaker) collectPart(selected *source, part order, handle func(result) error) {
-	recipient := part.Recipient
+	recipient, isExport := part.Recipient, selected.isForeign() || m.host.Owner.NeedsExport(part.Recipient)
 	part.Recipient, _ = m.host.Owner.DescribeSelf()
 	m.forwardOrder(selected, part, func(collected result) error {
 		if collected.Grant.IsEmpty() || m.sender.AdoptGrant(collected.Grant) != nil {
-			return handle(result{SettledCount: collected.SettledCount, IsExport: true})
+			return handle(result{SettledCount: collected.SettledCount, IsExport: isExport})
 		}
-		m.local.transferOffsets(collected.Grant.CollectOffsets(), recipient, collected.SettledCount, true, func(answer result) { _ = handle(answer) })
+		m.local.transferOffsets(collected.Grant.CollectOffsets(), recipient, collected.SettledCount, isExport, func(answer result) { _ = handle(answer) })
 		return nil
 	})
 }

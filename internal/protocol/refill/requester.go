@@ -237,9 +237,7 @@ func (r *requester) selectMatchmaker() hostid.Node {
 	if r.hasSilentDonors {
 		selected = healthy[r.failureCount%len(healthy)]
 	}
-	// A donor of commit 4c224661 gives a pinned address only to the sender of the request.
-	needsDirectRequest := !r.topology.hasHierarchy && r.failureCount > 0
-	if r.isLastResort && (needsDirectRequest || isLegacyPeer(r.host, selected)) {
+	if r.isLastResort && isLegacyPeer(r.host, selected) {
 		return r.topology.self
 	}
 	return selected
