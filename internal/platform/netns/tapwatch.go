@@ -23,9 +23,11 @@ type tapWatch struct {
 // listTunLinks returns the interfaces of tunKind in the result of dumpLinks, which it calls only if there may be one.
 func (w *tapWatch) listTunLinks(buffer []byte, dumpLinks func() ([]link, error)) ([]link, error) {
 	if w.linkEvents == nil {
+		if hasOnlyLoopback() {
+			return nil, nil
+		}
 		// Without the subscription, each call dumps the links.
 		w.linkEvents, _ = subscribeToGroups(unix.RTMGRP_LINK, false)
-		w.hasNoTun = hasOnlyLoopback()
 	}
 	isComplete := w.linkEvents.drainEvents(buffer, func(_ peerID, message syscall.NetlinkMessage) {
 		w.hasNoTun = w.hasNoTun && parseLinkMessage(message.Data).kind != tunKind
@@ -42,7 +44,7 @@ func (w *tapWatch) listTunLinks(buffer []byte, dumpLinks func() ([]link, error))
 	return links, err
 }
 
-// hasOnlyLoopback takes no RTNL mutex. It saves the first dump of each daemon of a testbed, which share one kernel.
+// hasOnlyLoopback takes no mutex. It saves the subscription and the first dump of a testbed's daemons, which share one kernel.
 func hasOnlyLoopback() bool {
 	const headerLineCount = 2
 	table, err := os.ReadFile("/proc/thread-self/net/dev")

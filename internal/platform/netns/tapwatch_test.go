@@ -35,6 +35,8 @@ func TestScanDumpsLinksOnlyWhileATapMayExist(t *testing.T) {
 		var watch tapWatch
 		requireWatchedTaps(t, &watch, 0, !hasOnlyLoopback())
 		runScript(t, "ip link add first type veth peer name second")
+		listWatchedTaps(t, &watch, nil)
+		runScript(t, "ip link add third type veth peer name fourth")
 		requireWatchedTaps(t, &watch, 0, false)
 
 		tap := openTap(t, "tap0")
@@ -53,6 +55,7 @@ func TestScanDumpsLinksOnlyWhileATapMayExist(t *testing.T) {
 func TestScanFindsATapAfterItsAnnouncementWasLost(t *testing.T) {
 	runIsolated(t, func() {
 		var watch tapWatch
+		runScript(t, "ip link add first type veth peer name second")
 		listWatchedTaps(t, &watch, nil)
 		require.NoError(t, unix.SetsockoptInt(watch.linkEvents.Descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, 1))
 		runScript(t, "for i in 1 2 3 4 5 6 7 8; do ip link add type veth; done; ip tuntap add tap0 mode tap")
