@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -56,6 +57,9 @@ type limitedListener struct {
 	poller *socketPoller
 	// backlogArrival is the earliest arrival of a connection in the listener's backlog.
 	backlogArrival time.Duration
+	resume         resumeLimit
+	// heldTime is how long resume has delayed the current backlog.
+	heldTime time.Duration
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -63,9 +67,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		hasBacklog := l.poller.pollEvents()&unix.POLLIN != 0
 		accepted, err := l.Listener.Accept()
 		if arrival := l.server.connections.clock.estimateArrival(); !hasBacklog {
-			l.backlogArrival = arrival
+			l.backlogArrival, l.heldTime = arrival, 0
 		} else {
-			l.backlogArrival = max(l.backlogArrival, arrival-maxBacklogTime)
+			l.backlogArrival = max(l.backlogArrival, arrival-maxBacklogTime-l.heldTime)
 		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -85,8 +89,18 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			if l.server.acceptsEmptyHost {
 				added.input = &emptyHostReader{connection: accepted}
 			}
+			if hasBacklog && added.hasEarlyInput {
+				l.awaitResumePermit(added)
+			}
 			return added, nil
 		}
+	}
+}
+
+func (l *limitedListener) awaitResumePermit(added *connection) {
+	waitTime, release := l.resume.acquirePermit()
+	if l.heldTime += waitTime; release != nil {
+		added.releasePermit = sync.OnceFunc(release)
 	}
 }
 

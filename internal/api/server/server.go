@@ -94,7 +94,8 @@ func (s *Server) Start(listener net.Listener) (stop func()) {
 	lifetime, stopClock := context.WithCancel(context.Background())
 	go s.connections.clock.readWhileIdle(lifetime)
 	go func() {
-		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
+		resume := resumeLimit{s.connections.clock, make(chan struct{}, maxResumedCount)}
+		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener), resume: resume})
 	}()
 	return func() {
 		stopClock()
