@@ -183,6 +183,10 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
+	if !c.hasWaited {
+		// Only a lack of processor time can have delayed the request since its deadline was set.
+		c.syncDeadline = max(c.syncDeadline, c.path.driver.Now()+minSyncTimeout)
+	}
 	c.beginWait(&c.delays.Disk)
 	c.path.syncResult(allocation.Sequence, err, c.syncDeadline, func(err error) {
 		if err == nil && isDisconnected(c.Caller) {

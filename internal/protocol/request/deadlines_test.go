@@ -76,6 +76,24 @@ func TestAQueuedRequestKeepsTimeForItsSync(t *testing.T) {
 	}
 }
 
+// starvingCaller lets stall pass at each check of its connection.
+type starvingCaller struct {
+	*timedCaller
+	stall time.Duration
+}
+
+func (c starvingCaller) IsDisconnected() bool {
+	c.cluster.RunFor(c.stall)
+	return false
+}
+
+// K17: starts that had an address failed with storage_failed, after a wait of 40 ms for the disk.
+func TestARequestThatIsStarvedAfterItWasReadKeepsTimeForItsSync(t *testing.T) {
+	f := newFixture(t)
+	f.startAllocation(request.Allocation{ID: "web", Caller: starvingCaller{&timedCaller{fixture: f, arrival: f.Now()}, request.Timeout}})
+	require.Equal(t, request.Timeout/2, f.syncs[0].deadline-f.Now())
+}
+
 func TestTheDeadlineOfAReleaseRunsFromItsArrival(t *testing.T) {
 	f := newFixture(t)
 	origin := &timedCaller{fixture: f, arrival: f.Now() - request.Timeout/4}
