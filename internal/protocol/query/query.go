@@ -36,8 +36,9 @@ type Query[Answer any] struct {
 	// Timeout ends the query when no new answer has arrived for that long. If it is 0, only the
 	// answers or Client.Cancel end the query.
 	Timeout time.Duration
-	// Interval, if not 0, is the time between attempts. Otherwise that follows from Timeout, and grows.
-	// If both are 0, only Client.Repeat starts another attempt.
+	// Interval, if not 0, fixes the schedule: it is the time between attempts, and Timeout counts from the
+	// start, even without Targets. Otherwise that time follows from Timeout, and grows. If both are 0,
+	// only Client.Repeat starts another attempt.
 	Interval time.Duration
 	// SpreadsAnswers gives each attempt a spread of spreadPerHost for each awaited answer.
 	SpreadsAnswers bool
@@ -106,7 +107,7 @@ func (c *Client[Answer]) Start(query Query[Answer]) (id uint64) {
 		e.pending[node] = true
 	}
 	c.running[e.id], e.task = e, env.NewTask(c.environment, e.handleTimer)
-	if len(e.pending) == 0 && !query.IsBroadcast {
+	if len(e.pending) == 0 && !query.IsBroadcast && query.Interval == 0 {
 		c.environment.Post(e.finishQuery)
 	} else {
 		e.startProbes()
@@ -163,7 +164,7 @@ func (e *execution[Answer]) getRemainingTime() time.Duration {
 // hasTimedOut allows no attempt without an Interval whose answers would have less than half the first interval to arrive.
 func (e *execution[Answer]) hasTimedOut() bool {
 	if e.Interval > 0 {
-		return e.Timeout > 0 && e.getRemainingTime() <= 0
+		return e.Timeout > 0 && time.Duration(e.attemptCount)*e.Interval >= e.Timeout
 	}
 	return e.attemptCount >= minAttemptCount && e.getRemainingTime() < e.getFirstInterval()/2
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/ownership"
+	"ringlet/internal/protocol/query"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -26,23 +26,17 @@ type handoverConsent struct {
 // consentPoll asks hosts whether they take space. A consent shows that the recipient
 // is reachable and not leaving, so the space stays usable.
 type consentPoll struct {
-	host   *transfer.Host
-	sender *transfer.Sender
-	task   *env.Task
-
-	awaitedNodes []hostid.Node
-	recipients   []ownership.Recipient
-	done         func([]ownership.Recipient)
+	host    *transfer.Host
+	sender  *transfer.Sender
+	queries *query.Client[handoverConsent]
+	// queryID is that of the latest query. A consent names none, because any recent one suffices.
+	queryID uint64
 }
 
 // newConsentPoll registers the handlers for proposals and consents.
 func newConsentPoll(host *transfer.Host, sender *transfer.Sender) *consentPoll {
 	c := &consentPoll{host: host, sender: sender}
-	c.task = env.NewTask(host, func() {
-		recipients := c.recipients
-		c.awaitedNodes, c.recipients = nil, nil
-		c.done(recipients)
-	})
+	c.queries = query.NewClient[handoverConsent](host.Environment, host.Network, messaging.KindHandoverProposal)
 	messaging.Register(host.Network, messaging.KindHandoverProposal, c.handleProposal)
 	messaging.Register(host.Network, messaging.KindHandoverConsent, c.handleConsent)
 	return c
@@ -52,11 +46,25 @@ func newConsentPoll(host *transfer.Host, sender *transfer.Sender) *consentPoll {
 func (c *consentPoll) collectConsent(nodes []hostid.Node, done func([]ownership.Recipient)) {
 	slices.Sort(nodes)
 	nodes = slices.DeleteFunc(slices.Compact(nodes), func(node hostid.Node) bool { return node == c.host.Member.Self().Node })
-	c.awaitedNodes, c.recipients, c.done = nodes, nil, done
-	c.task.Reschedule(consentTimeout)
-	for _, node := range nodes {
-		c.host.Network.Send(node, messaging.KindHandoverProposal, handoverProposal{})
-	}
+	var recipients []ownership.Recipient
+	c.queries.Cancel(c.queryID)
+	c.queryID = c.queries.Start(query.Query[handoverConsent]{
+		Targets: nodes, Timeout: consentTimeout, Interval: consentTimeout,
+		BuildRequest: func(uint64, time.Duration) any { return handoverProposal{} },
+		Send: func(pending []hostid.Node, _ bool, request any) {
+			for _, node := range pending {
+				c.host.Network.Send(node, messaging.KindHandoverProposal, request)
+			}
+		},
+		HandleAnswer: func(from hostid.Node, consent *handoverConsent) (isAccepted bool, err error) {
+			isAccepted = slices.Contains(nodes, from)
+			if isAccepted && c.host.Owner.CanTransferTo(consent.Recipient) {
+				recipients = append(recipients, consent.Recipient)
+			}
+			return isAccepted, nil
+		},
+		Done: func(query.Result) { done(recipients) },
+	})
 }
 
 func (c *consentPoll) handleProposal(from hostid.Node, _ *handoverProposal) error {
@@ -72,15 +80,5 @@ func (c *consentPoll) handleConsent(from hostid.Node, consent *handoverConsent) 
 	if err := transfer.CheckSender(from, consent.Recipient.ID.Node); err != nil {
 		return err
 	}
-	index := slices.Index(c.awaitedNodes, from)
-	if index < 0 {
-		return nil
-	}
-	if c.host.Owner.CanTransferTo(consent.Recipient) {
-		c.recipients = append(c.recipients, consent.Recipient)
-	}
-	if c.awaitedNodes = slices.Delete(c.awaitedNodes, index, index+1); len(c.awaitedNodes) == 0 {
-		c.task.Reschedule(0)
-	}
-	return nil
+	return c.queries.HandleAnswer(c.queryID, from, consent)
 }
