@@ -25,6 +25,7 @@ import (
 	"ringlet/internal/platform/clusterkey"
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/platform/storage/statedir"
+	"ringlet/internal/platform/wakeup"
 )
 
 // ErrHasLeft is the error of Start from the end of a leave until savedstate.Reset.
@@ -102,15 +103,15 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		}
 		// The proof of staleness is only in memory, so it takes precedence over a signal.
 		switch {
-		case isClosed(current.stale):
+		case wakeup.IsClosed(current.stale):
 			if err := d.abandonInstance(current); err != nil {
 				return errors.Join(err, d.shutDown(""))
 			}
-		case isClosed(current.left):
+		case wakeup.IsClosed(current.left):
 			d.logger.Info("left the cluster")
 			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
-		case isClosed(current.moved) && ctx.Err() == nil:
+		case wakeup.IsClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.advertised.Endpoint, "address", current.nextSeedRoute.Source)
 			if err := d.restartInstance(); err != nil {
 				return errors.Join(err, d.shutDown(""))
@@ -184,7 +185,7 @@ func (d *Daemon) abandonInstance(stale *instance) error {
 	if err := stale.store.SaveInheritance(stale.staleness, stale.requests); err != nil {
 		return fmt.Errorf("save the allocations of the stale state for the next identity: %w", err)
 	}
-	err := stale.store.AbandonAllocations(stale.staleness, stale.node, d.config.getBoot(), isClosed(stale.verified))
+	err := stale.store.AbandonAllocations(stale.staleness, stale.node, d.config.getBoot(), wakeup.IsClosed(stale.verified))
 	if err != nil {
 		d.logger.Error("cannot save the allocations of the old identity for the conflict check", "error", err)
 	}
@@ -225,13 +226,4 @@ func (d *Daemon) stopAllServers() {
 		stopServer()
 	}
 	d.stopServers = nil
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/planning"
 )
@@ -46,7 +47,7 @@ func (d *Daemon) SyncAfterDeadline(id string) error {
 }
 
 // IsStale reports whether a peer has proved the current instance's state stale.
-func (d *Daemon) IsStale() bool { return isClosed(d.current.Load().stale) }
+func (d *Daemon) IsStale() bool { return wakeup.IsClosed(d.current.Load().stale) }
 
 // AppendInOperation runs an operation that appends an entry and raises the barrier. The entry cannot be replayed.
 func (d *Daemon) AppendInOperation() error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/command"
 	"ringlet/internal/protocol/view"
 )
@@ -74,7 +75,7 @@ func (i *instance) resumeLeave() {
 
 func (i *instance) handleLeaveResult(err error) {
 	switch {
-	case isClosed(i.left):
+	case wakeup.IsClosed(i.left):
 	case err == nil:
 		close(i.left)
 	default:

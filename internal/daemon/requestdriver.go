@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/core/allocator"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/request"
 	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/savedstate"
@@ -43,7 +44,7 @@ func (d requestDriver) Await(deadline time.Duration, start func(finish func()), 
 	case <-loop.Stopped():
 		err = savedstate.ErrClosed
 	case <-time.After(deadline - loop.Now()):
-		if !isClosed(finished) {
+		if !wakeup.IsClosed(finished) {
 			err = request.ErrLoopTimeout
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/runtime/companion"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
@@ -55,10 +56,12 @@ func (i *instance) installRoutes() {
 	i.goroutines.Go(removeProbe)
 	defer removeProbe()
 	i.routeInstaller.Run(i.lifetime, config, i.logger, func(query routes.Query) routes.Ownership {
-		describe := func() routes.Ownership { return i.routeWatch.feed.DescribeOwnership(config, query, isClosed(i.left)) }
+		describe := func() routes.Ownership {
+			return i.routeWatch.feed.DescribeOwnership(config, query, wakeup.IsClosed(i.left))
+		}
 		// After an error the ownership is unknown, and the reconciler retries.
 		ownership, err := queryLoop(i, describe)
-		if err != nil && isClosed(i.left) {
+		if err != nil && wakeup.IsClosed(i.left) {
 			// A host that has left stops its event loop at once, but its last routes must be right.
 			<-i.loop.Stopped()
 			return describe()

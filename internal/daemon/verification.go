@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"ringlet/internal/api"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/protocol/view"
@@ -17,7 +18,7 @@ func (i *instance) saveProgress(progress verification.Progress) {
 	if progress.Phase != verification.Confirmed {
 		i.logger.Warn("no peer has confirmed the state since the reboot", "phase", progress.Phase)
 	}
-	if !isClosed(i.verified) {
+	if !wakeup.IsClosed(i.verified) {
 		close(i.verified)
 	}
 }

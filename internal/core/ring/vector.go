@@ -19,7 +19,7 @@ type Writer struct {
 const FirstIncarnation = 1
 
 // Vector is the version vector of a daemon at cluster version 4, which pulls by it. An entry states that a ring includes or supersedes
-// every record of that writer whose Register.GetPosition is at most the entry.
+// every record of that writer whose position (see getPosition) is at most the entry.
 // Such a record is covered. A missing entry is 0, so dropping one is always safe.
 // Of several entries for one writer the highest counts, so append joins two vectors.
 type Vector []VectorEntry
@@ -36,10 +36,8 @@ const unnumberedPosition = 1
 // GetWriter returns the key of the entry that can cover the register.
 func (r Register) GetWriter() Writer { return Writer{r.Author, r.Incarnation} }
 
-// GetPosition returns the register's position among its writer's writes: the
-// generation of a takeover, and otherwise Sequence, but at least unnumberedPosition.
-func (r Register) GetPosition() uint32 { return getPosition(r.Version, r.Sequence) }
-
+// getPosition returns a register's position among its writer's writes: the
+// generation of a takeover, and otherwise sequence, but at least unnumberedPosition.
 func getPosition(version Version, sequence uint32) uint32 {
 	if version.Counter == 0 {
 		return version.Generation

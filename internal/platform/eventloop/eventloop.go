@@ -34,7 +34,7 @@ func Start() *Loop {
 // called on the loop.
 func (l *Loop) Stop() {
 	l.isStopping.Store(true)
-	l.signalWake()
+	wakeup.SendSignal(l.wake)
 	<-l.stopped
 }
 
@@ -74,14 +74,7 @@ func (l *Loop) enqueueCallback(queue *[]func(), callback func()) {
 	l.mutex.Lock()
 	*queue = append(*queue, callback)
 	l.mutex.Unlock()
-	l.signalWake()
-}
-
-func (l *Loop) signalWake() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	wakeup.SendSignal(l.wake)
 }
 
 func (l *Loop) runCallbacks() {

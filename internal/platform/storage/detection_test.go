@@ -275,8 +275,8 @@ func TestUnknownVersionStopsOpen(t *testing.T) {
 	}
 	setVersion(logformat.Version + 1)
 	_, _, err := Open(host.options)
-	require.ErrorIs(t, err, ErrUnknownVersion)
-	require.ErrorIs(t, host.adoptState(), ErrUnknownVersion)
+	require.ErrorIs(t, err, logformat.ErrUnknownVersion)
+	require.ErrorIs(t, host.adoptState(), logformat.ErrUnknownVersion)
 	setVersion(logformat.Version)
 	host.openStore(Intact)
 }

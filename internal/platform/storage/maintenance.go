@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 // Maintenance is the I/O that no caller waits for: flushing buffered entries,
@@ -43,7 +45,7 @@ func (s *Store) scheduleMaintenanceLocked(isUrgent, isDueWhenIdle bool) {
 		s.isMaintenanceScheduled = true
 		go s.runMaintenance(urgentThresholds)
 	case isDueWhenIdle:
-		sendSignal(s.idleRequests)
+		wakeup.SendSignal(s.idleRequests)
 	}
 }
 

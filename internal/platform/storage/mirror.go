@@ -3,6 +3,7 @@ package storage
 import (
 	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/wakeup"
 )
 
 // mirrorFile is the unsynced copy of the state in the runtime directory.
@@ -25,7 +26,7 @@ func (w *writer) createMirror(resolvedPath string, header logformat.Header, snap
 
 func (w *writer) logMirrorFailure(err error) {
 	w.Logger.Warn("continuing without a mirror until it can be written again", "error", err)
-	sendSignal(w.mirrorFailures)
+	wakeup.SendSignal(w.mirrorFailures)
 }
 
 func (m *mirrorFile) appendFrame(frame logformat.Frame) error {

@@ -46,7 +46,7 @@ type Recovery struct {
 
 // Open locks the directories, validates the state, and repairs or archives
 // it if necessary. Every entry that Replay then yields has been synced. Open fails,
-// and loses nothing, with ErrLocked, ErrUnknownVersion, an I/O error or the error of provenance.Refuse.
+// and loses nothing, with ErrLocked, logformat.ErrUnknownVersion, an I/O error or the error of provenance.Refuse.
 // If it can read an existing state but not write it, it returns a failed store instead.
 func Open(options Options) (*Store, Recovery, error) {
 	w, err := newWriter(options)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/wakeup"
 )
 
 // snapshotRetryDelay is the time from a failed Commit to the next request.
@@ -45,7 +46,7 @@ func (s *Store) SnapshotRequests() <-chan struct{} { return s.snapshotRequests }
 
 func (s *Store) requestSnapshotLocked() {
 	if s.needsSnapshotLocked() {
-		sendSignal(s.snapshotRequests)
+		wakeup.SendSignal(s.snapshotRequests)
 	}
 }
 

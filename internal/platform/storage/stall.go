@@ -78,7 +78,7 @@ func (s *Store) setMonitored(isMonitored bool) {
 
 func (s *Store) startTimer(timer *operationTimer) {
 	timer.beginOperation()
-	sendSignal(s.healthChecks)
+	wakeup.SendSignal(s.healthChecks)
 }
 
 // GetWriteTime returns the total time spent in writing and syncing the log. Its
@@ -159,13 +159,5 @@ func (s *Store) MonitorHealth(ctx context.Context, report func(error)) {
 			isFailed = err != nil
 			report(err)
 		}
-	}
-}
-
-// sendSignal sends to a channel of capacity 1, unless it is full.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
 	"ringlet/internal/platform/storage/statedir"
+	"ringlet/internal/platform/wakeup"
 )
 
 // MaxPayloadSize is the limit for the payload of one entry.
@@ -32,8 +33,6 @@ var (
 	ErrLocked = statedir.ErrLocked
 	// ErrUnmounted reports that the path of the data directory does not lead to the disk that is in use.
 	ErrUnmounted = provenance.ErrUnmounted
-	// ErrUnknownVersion reports state in a format that this executable cannot read.
-	ErrUnknownVersion = logformat.ErrUnknownVersion
 )
 
 // Store is an open state. Its methods are safe for concurrent use.
@@ -164,7 +163,7 @@ func (s *Store) recordFailureLocked(cause error) {
 	if s.failure == nil {
 		s.failure = fmt.Errorf("storage: cannot save state in %s: %w", s.writer.DataDirectory, cause)
 		s.pending = nil
-		sendSignal(s.healthChecks)
+		wakeup.SendSignal(s.healthChecks)
 	}
 	s.requestSnapshotLocked()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/wakeup"
 )
 
 // Sync is SyncBefore with a deadline of StallTimeout from now.
@@ -80,7 +81,7 @@ func (s *Store) subscribeToFlush(sequence uint64) (flushDone *flushSignal, hasWr
 		return nil, true, nil
 	}
 	s.nextFlushDone = s.newFlushSignal()
-	sendSignal(s.flushRequests)
+	wakeup.SendSignal(s.flushRequests)
 	return s.nextFlushDone, false, nil
 }
 

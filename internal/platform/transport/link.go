@@ -213,10 +213,7 @@ func (l *link) closeAfterFlush() {
 }
 
 func (l *link) signalWriter() {
-	select {
-	case l.wakeWriter <- struct{}{}:
-	default:
-	}
+	wakeup.SendSignal(l.wakeWriter)
 }
 
 func (l *link) writeFrames(session *tls.Conn) error {

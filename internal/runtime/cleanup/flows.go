@@ -18,6 +18,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/platform/conntrack"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -105,7 +106,7 @@ func (f *staleFlows) cancelDeletion(offset block.Offset) {
 
 // removeOwner requires the mutex. A repeated call does nothing.
 func (f *staleFlows) removeOwner(offset block.Offset, owner *flowOwner) {
-	if !isClosed(owner.removed) {
+	if !wakeup.IsClosed(owner.removed) {
 		close(owner.removed)
 	}
 	if f.byOffset[offset] == owner {
@@ -134,7 +135,7 @@ func (f *staleFlows) loadOwners(directory string) {
 	f.requestCheck()
 }
 
-func (f *staleFlows) requestCheck() { sendWakeup(f.wakeups) }
+func (f *staleFlows) requestCheck() { wakeup.SendSignal(f.wakeups) }
 
 // AwaitFlowDeletion returns once the address of allocation has no flows of another ID, or at deadline.
 func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time.Time) {
@@ -224,7 +225,7 @@ func (f *staleFlows) deleteListedFlows(owners map[block.Offset]*flowOwner) {
 	var flows []conntrack.Flow
 	f.mutex.Lock()
 	for _, owner := range owners {
-		if !isClosed(owner.removed) {
+		if !wakeup.IsClosed(owner.removed) {
 			flows = append(flows, owner.flows...)
 		}
 	}
@@ -315,13 +316,4 @@ func (f *staleFlows) selectReusedOwners(local *allocator.Allocator) map[block.Of
 		}
 	}
 	return reused
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/eventloop"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/testing/knownbug"
 )
 
@@ -59,7 +60,7 @@ func TestAddressWithoutFlowsDoesNotWaitForTheBackgroundWork(t *testing.T) {
 		queue.AwaitFlowDeletion(allocator.Allocation{ID: "new", Offset: 3}, time.Now().Add(time.Minute))
 		close(returned)
 	}()
-	require.Eventually(t, func() bool { return isClosed(returned) }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return wakeup.IsClosed(returned) }, 10*time.Second, time.Millisecond)
 }
 
 // dumpDuration is that of a table with 100,000 flows.

@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/core/quarantine"
 	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/hostport"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/gate"
 )
 
@@ -110,7 +111,7 @@ func (q *Queue) removeStaleMappings(listing mappingListing, ticket quarantine.Ti
 // awaitRemoval returns the offsets whose removal has not succeeded within removalWaitTimeout, and the cause.
 func (m *staleMappings) awaitRemoval(offsets []block.Offset, plan *block.Plan) (remaining []block.Offset, _ error) {
 	errRunning := errors.New("the removal is still running; another program may hold the xtables lock")
-	if m.removal != nil && !isClosed(m.removal.finished) {
+	if m.removal != nil && !wakeup.IsClosed(m.removal.finished) {
 		return slices.Compact(slices.Sorted(slices.Values(append(offsets, m.removal.offsets...)))), errRunning
 	}
 	if len(offsets) == 0 {

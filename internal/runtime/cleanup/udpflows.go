@@ -10,6 +10,7 @@ import (
 
 	"ringlet/internal/platform/hostport"
 	"ringlet/internal/platform/netns"
+	"ringlet/internal/platform/wakeup"
 )
 
 // changedPorts holds the UDP endpoints whose mapping has changed, and whose flows have not followed yet.
@@ -29,7 +30,7 @@ func (q *Queue) QueueUDPEndpoints(endpoints []netip.AddrPort, namespaceInode uin
 	q.ports.mutex.Lock()
 	defer q.ports.mutex.Unlock()
 	q.ports.endpoints = append(q.ports.endpoints, endpoints...)
-	sendWakeup(q.ports.wakeups)
+	wakeup.SendSignal(q.ports.wakeups)
 	return nil
 }
 
@@ -53,13 +54,5 @@ func (c *changedPorts) runDeletions(ctx context.Context) {
 		c.endpoints = nil
 		c.mutex.Unlock()
 		hostport.DeleteStaleUDPFlows(endpoints)
-	}
-}
-
-// sendWakeup signals wakeups, which has a capacity of 1, without blocking.
-func sendWakeup(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
 	}
 }

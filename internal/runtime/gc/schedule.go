@@ -19,10 +19,7 @@ func (c *Collector) Run(ctx context.Context, record func(released []Candidate, e
 
 // RecordDockerAllocation advances the next run, because only a scan can tell the namespace of a Docker allocation.
 func (c *Collector) RecordDockerAllocation() {
-	select {
-	case c.dockerAllocated <- struct{}{}:
-	default:
-	}
+	wakeup.SendSignal(c.dockerAllocated)
 }
 
 // awaitNextRun returns false once ctx has ended.

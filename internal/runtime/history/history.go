@@ -49,10 +49,7 @@ func (w *Writer) Start() <-chan struct{} {
 	// The timer costs a request less than waking a goroutine would.
 	isDue := make(chan struct{}, 1)
 	timer := wakeup.AfterFunc(batchDelay, func() {
-		select {
-		case isDue <- struct{}{}:
-		default:
-		}
+		wakeup.SendSignal(isDue)
 	})
 	var held []allocator.Allocation
 	w.events, held = w.Allocator.RecordEvents(func() { timer.Reset(computeWriteDelay()) })

@@ -15,6 +15,7 @@ import (
 
 	"ringlet/internal/platform/netwatch"
 	"ringlet/internal/platform/routetable"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -53,10 +54,7 @@ func (r *Reconciler) GetStatus() Status {
 func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger, getOwnership func(Query) Ownership) {
 	events := make(chan struct{}, 1)
 	notify := func() {
-		select {
-		case events <- struct{}{}:
-		default:
-		}
+		wakeup.SendSignal(events)
 	}
 	watcher, err := netwatch.Start(routetable.Protocol, notify)
 	if err != nil {

@@ -3,6 +3,8 @@ package scan
 import (
 	"sync/atomic"
 	"time"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -53,10 +55,7 @@ func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
 
 // requestSearch ensures that a search begins after this call, and that a scan follows it.
 func (h *holderSearcher) requestSearch() {
-	select {
-	case h.backgroundRequests <- struct{}{}:
-	default:
-	}
+	wakeup.SendSignal(h.backgroundRequests)
 }
 
 // awaitSearch ensures that a search begins after this call, and waits for it unless searches are slow.

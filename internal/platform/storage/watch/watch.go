@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -86,9 +88,6 @@ func (w *Watcher) forwardEvents(notifications chan<- struct{}) {
 		if _, err := w.events.Read(buffer); err != nil {
 			return
 		}
-		select {
-		case notifications <- struct{}{}:
-		default:
-		}
+		wakeup.SendSignal(notifications)
 	}
 }

@@ -69,8 +69,6 @@ type Link struct {
 	OpenedAt, AcceptedAt, EstablishedAt       time.Duration
 	// wasPaused means that this process was paused while the link was open.
 	wasPaused bool
-	// receivedAt is when the last frame arrived.
-	receivedAt time.Duration
 	// UsedAt is when a direct link last carried a message.
 	UsedAt time.Duration
 	// CloseAt is when a surplus gossip link closes.

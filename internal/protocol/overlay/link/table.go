@@ -157,7 +157,6 @@ func (t *Table) HandleLinkDown(id env.LinkID, cause error) {
 // HandleFrame implements env.LinkHandler.
 func (t *Table) HandleFrame(id env.LinkID, frame []byte) {
 	if l := t.ByID[id]; l != nil {
-		l.receivedAt = t.Environment.Now()
 		if err := t.dispatchFrame(l, frame); err != nil {
 			if errors.Is(err, replica.ErrPlanConflict) {
 				t.events.HandlePlanConflict(l, err)

@@ -17,6 +17,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 )
@@ -97,10 +98,7 @@ func (w *Watcher) getPolicyPath() string {
 }
 
 func (w *Watcher) notifyChange() {
-	select {
-	case w.changes <- struct{}{}:
-	default:
-	}
+	wakeup.SendSignal(w.changes)
 }
 
 // GetPolicy returns the newest policy. isKnown is false on a node that has never read it.

@@ -23,7 +23,7 @@ var daemonMutations = []Mutation{
 	removeTestedRule("add-overtakes-spooled-release", Test{"internal/runtime/cni/plugin", "TestAddDoesNotOvertake"},
 		Edit{"runtime/cni/plugin/add.go", " || pending.Contains(request.id) {", " {"}),
 	removeDaemonRule("shutdown-keeps-stale-state", "TestStaleStateIsArchived", "daemon.go",
-		"case isClosed(current.stale):", "case isClosed(current.stale) && ctx.Err() == nil:"),
+		"case wakeup.IsClosed(current.stale):", "case wakeup.IsClosed(current.stale) && ctx.Err() == nil:"),
 	removeTestedRule("confirmation-outlives-mirror", Test{"internal/daemon", "TestStateWithoutAMirror"},
 		returnEarly("platform/storage/statedir/manifest.go", "DiscardVerification() error", "nil")),
 	removeTestedRule("container-claims-configured-address", Test{"test/containers", "TestNewContainerCannotClaim"},
