@@ -125,11 +125,13 @@ func answerCatchUp(epochs *epochExchange, l *peerLink, body *Query, pageSize int
 		base, _ := history.FindCheckpoint(id)
 		included = included.Unite(base.Coverage)
 	}
-	spans, isComplete := history.ListMissing(included, l.ID)
-	if !isComplete && !slices.Contains(body.Bases, 0) {
+	spans := []block.Span{state.Ring().Span()}
+	// A new host of a large fleet lacks all, and each page would otherwise sort the whole History.
+	isNewHost := len(body.Epochs) > 0 && body.IncludedEnd == 0 && slices.Equal(body.Bases, []replica.WaveID{0})
+	if history.IsBounded(included) && !isNewHost {
+		spans, _ = history.ListMissing(included, l.ID)
+	} else if !slices.Contains(body.Bases, 0) {
 		return Answer{LacksBase: true}, nil
-	} else if !isComplete {
-		spans = []block.Span{state.Ring().Span()}
 	}
 	reply.Ring.Records, reply.Next = listPage(state.Ring(), replica.JoinSpans(spans), body.First, pageSize)
 	if len(body.Epochs) > 0 {
