@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"time"
 
 	"ringlet/internal/core/epoch"
@@ -19,15 +20,19 @@ type admitter struct {
 	stallAt   time.Duration
 	// domainRequestCount requests for a domain have been sent since the site's last epoch.
 	domainRequestCount int
+	// fetchStartedAt, unless 0, is when a new host got its site's member table, and began to fetch the ring.
+	fetchStartedAt time.Duration
 }
 
 func (a *admitter) scheduleAdmission() {
 	a.pending = nil
+	a.retry.Cancel()
 	if !a.identity.needsAdmission() {
-		a.retry.Cancel()
+		if a.fetchStartedAt = cmp.Or(a.fetchStartedAt, a.environment.Now()); a.identity.isSynchronized {
+			a.fetchStartedAt = 0
+		}
 		return
 	}
-	a.retry.Cancel()
 	a.domainRequestCount = 0
 	a.retry.restartWithin(a.drawFirstRequestDelay())
 }

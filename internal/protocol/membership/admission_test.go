@@ -18,6 +18,18 @@ func TestManyJoinersShareFewFloodsAndRounds(t *testing.T) {
 	require.Less(t, countEvents(cluster, "epoch_decided"), 6)
 }
 
+func TestFetchOfTheRingCountsTowardTheDelayOfAnAdmission(t *testing.T) {
+	// A page of the ring takes 40 ms, and the delay is up to 30 ms.
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/16", SiteDelay: 20 * time.Millisecond, IsLarge: true}, 100)
+	cluster.AddHost("a")
+	for range 5 {
+		cluster.RunFor(5 * time.Second)
+		joiner := cluster.AddHost("a")
+		require.True(t, cluster.RunUntil(time.Second, func() bool { return joiner.Counters["overlay.records_pulled"] > 0 }))
+		require.True(t, cluster.RunUntil(time.Millisecond, func() bool { return joiner.Counters["membership.identity_created"] > 0 }))
+	}
+}
+
 func TestSiteFoundedOnBothSidesOfSplitKeepsWorking(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
 	left, right := cluster.AddHost("c"), cluster.AddHost("c")
