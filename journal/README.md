@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Rounds and exports in a site of 5,000 hosts](large-site.md)
 - [Many small sites on thin links](hubs-and-spokes.md)
 - [Rounds and catching up in a mass failure](mass-failure.md)
+- [Why 1,800 daemons on 32 cores refuse starts](overload-at-1800.md)
 - [An upgrade under load](upgrade-under-load.md)
 - [Links and gossip under overload](overload.md)
 - [Why the event loop was late](event-loop-stalls.md)

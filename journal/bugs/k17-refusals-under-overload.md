@@ -97,6 +97,8 @@ The virtual machine waited 13, 567 and 752 s for its processors in each pair of 
 
 **Refusals on resumed hosts.** With 60 daemons on 4 cores, five runs of `mass-failure` refused nothing. With 120, three runs refused 173, 275 and 0 starts, all on resumed hosts; a80d4a5 refused none in two. In one profile of each, the daemons took half as much processor time again as those of a80d4a5. They also sent more messages and grants. A build without the reports of change counts saved a fifth of that time, and still refused 221 starts. No cause in the logic was found.
 
+**Traced with 1,800 daemons.** [A later entry](../overload-at-1800.md) has four causes on resumed hosts, their fixes, and what remains.
+
 **Tests.** `TestRequestThatHasTimedOutTakesNoGrantedAddress`. The expected failures are `TestFirstBurstAfterDisksBecomeVerySlowIsServed` and that of K28.
 
 **Cost.** None.

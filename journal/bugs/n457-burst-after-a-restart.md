@@ -1,4 +1,4 @@
-# N457: a burst after a restart on saturated processors is refused
+# N457: a burst after a restart on saturated processors is refused (partly fixed)
 
 **Found by.** A model, in the preset `release-check`; see [the runs](../upgrade-under-load.md#runs).
 
@@ -10,8 +10,11 @@
 | Upgraded from 58 to 68 s | 15 | 11 |
 | Upgraded later | 33 | 1 |
 
-**Cause.** Not traced. It is a case of [K17](k17-refusals-under-overload.md), but the table shows that a recent restart matters more than the load alone. Our guess is that the handshakes, pulls and tables of change counts of all new links delay the first orders. The old executable is not needed: in a run with only the new one, all three hosts that refused starts of that burst had restarted during it. With 200 daemons and some idle time, no bursting host refused a start.
+**Causes.** [Traced](../overload-at-1800.md) with 1,800 daemons, and in the simulator.
 
-**Next.** Profile one such host during its first 5 s, and record when it first has a matchmaker.
+1. Fixed: the first scan waited for the kernel's RTNL mutex, behind the scans of all other daemons.
+2. Open: the order waits behind the handshakes of all of the host's links. With 1% of a core, a simulated host began 13 dials in its first second, and its first message reached a matchmaker after 0.96 s. A host that has not restarted serves the same burst with 0.1%.
 
-**Test.** None. One restarted host among 50 simulated ones refused nothing in 18 runs, with 0.1% to 1.6% of a core each.
+**Tried.** Treating a restart like the end of a pause, which dials the matchmakers first, served that burst with 1% of a core, but not with 0.5%. Every restarted host would then offer no space for 2.5 s, so it was not kept.
+
+**Tests.** `TestScanDumpsLinksOnlyWhileATapMayExist`. The expected failure is `TestBurstAfterARestartOnSaturatedHostsIsServed`.
