@@ -82,7 +82,8 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	for _, address := range added {
 		i.recordUplink(address)
 	}
-	if isReload {
+	// The ownership can become known between two reloads.
+	if isReload || !t.hostAddress.IsValid() {
 		t.hostAddress, t.source = i.selectHostAddress(added)
 	}
 	// The rules precede the interface, which would otherwise accept any sender.

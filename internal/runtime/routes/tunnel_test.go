@@ -133,3 +133,15 @@ func TestRoutingRuleExistsOnlyWithAPeerBehindTheTunnel(t *testing.T) {
 	f.applyChanges(netwatch.Changes{})
 	require.Contains(t, f.runScript("ip rule"), "lookup 83")
 }
+
+// N466: a container that starts between that update and the next reload keeps the tunnel's MTU.
+func TestFirstOwnershipBetweenReloadsKeepsTheMTUOfAnIPv6Tunnel(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.runScript("ip address add 2001:db8::1/64 dev uplink nodad")
+	f.config.Endpoint, f.peer.Endpoint = "[2001:db8::1]:6790", "[2001:db8::2]:6790"
+	f.ownership.Members, f.ownership.IsKnown = []Member{{"local", f.config.Endpoint}, {"peer", f.peer.Endpoint}}, false
+	f.restart()
+	f.ownership.IsKnown, f.reload.dueTime = true, time.Now().Add(time.Hour)
+	f.updateRoutes(netwatch.Changes{})
+	require.Contains(t, f.runScript("ip link show ringlet0"), "mtu 1430")
+}
