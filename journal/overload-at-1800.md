@@ -39,7 +39,7 @@ In a second run, of that first version, a sample during a mass reboot found no t
 
 ## Resumed hosts
 
-Every refusal of `mass-failure` was on a host that had been paused during its burst. It resumes with about 300 requests in its socket, without links, and suspended, so it needs exports. At the same moment 150 hosts boot and 150 resume. For about 2.5 s there are 500 to 1,700 runnable threads, and a daemon gets at most 7% of a core: 100 ms until the deadline.
+Every refusal of `mass-failure` was on a host that had been paused during its burst. It resumes with about 300 requests in its socket, without links, and suspended, so it needs exports. At the same moment 150 hosts boot and 150 resume. For about 2.5 s there are 500 to 1,700 runnable threads, and a daemon gets about 7% of a core: 100 ms until the deadline.
 
 | Cause, from logs of each order | Change | Own gain |
 |---|---|---|

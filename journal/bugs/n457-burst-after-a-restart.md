@@ -13,7 +13,7 @@
 **Causes.** [Traced](../overload-at-1800.md) with 1,800 daemons, and in the simulator.
 
 1. Fixed: the first scan waited for the kernel's RTNL mutex, behind the scans of all other daemons.
-2. Open: the order waits behind the handshakes of all of the host's links. With 1% of a core, a simulated host began 13 dials in its first second, and its first message reached a matchmaker after 0.96 s. A host that has not restarted serves the same burst with 0.1%.
+2. Open: the order waits behind the handshakes of all of the host's links. With 1% of a core, a simulated host began 11 dials in its first second, and its first message reached a matchmaker after 0.96 s. A host that has not restarted serves the same burst with 0.1%.
 
 **Tried.** Treating a restart like the end of a pause, which dials the matchmakers first, served that burst with 1% of a core, but not with 0.5%. Every restarted host would then offer no space for 2.5 s, so it was not kept.
 
