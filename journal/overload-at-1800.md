@@ -63,6 +63,21 @@ The order leaves earlier, but the difference in refusals is within the noise. Th
 | 450 daemons on 8 shared cores, seeds 9305 and 9311, alternately | 432; 129 | **474; 478** |
 | 1,800 daemons, seed 9305, not alternately; without the last change | 1,060 | 177, and those 42 |
 
+## After the changes
+
+One run each of 3f554ea0, on the otherwise idle machine of the first table. Its host was busy, so neither compares with that table. Neither had a duplicate or a loss.
+
+| | `mass-failure`, 9305 | `release-check`, 9306 |
+|---|---|---|
+| The processors waited for their host, s | 411 | 2,204 |
+| Refusals | 1,073 | 126,860 |
+| Needless | 0 | **14,795** |
+| Slowest refusal, s | 1.7 | **11.1** |
+| Slowest agreement after a heal, s | 1.3 | **59.6** |
+| Failed verdicts | None | **`refusal`, `convergence`, `space_return`, `daemon_health`** |
+
+`mass-failure` starved 2.2% of its starts instead of 3.1% to 3.6%, but refused more. Together with the runs of 450 daemons, that leaves open whether the changes for resumed hosts cost refusals elsewhere. An order that counts as lost can be filled after all, which doubles the exports; one traced host did that.
+
 ## What remains
 
 - **Exports run in series.** In four traced hosts a quorum write took up to 650 ms. A matchmaker exports the first collected part at once, and the rest waits for that write, or is dropped after 500 ms as stalled. So 250 addresses arrive about a second after the order. Concurrent batches would save one write, but a split would then lock more addresses. That is the next thing to build.
