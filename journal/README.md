@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Why the event loop was late](event-loop-stalls.md)
 - [A daemon's fixed cost: wake-ups](wake-ups.md)
 - [Many daemons on one machine](density.md)
+- [Fleet figures of earlier commits](earlier-fleet-figures.md)
 
 ## The ring and its gossip
 
@@ -88,6 +89,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Start-up of the CNI plugin](plugin-startup.md)
 - [Attaching a container in one process](veth-plugin.md)
 - [A host that is busy with a deploy](busy-host.md)
+- [One host's figures of earlier commits](earlier-local-figures.md)
 - [Port mappings in Ringlet's own table](port-mappings.md)
 
 ## Releasing and reusing an address

@@ -1,6 +1,6 @@
 # Checking and measuring cluster version 3
 
-[Fleet performance](../docs/performance.md) has the final figures. This page has the runs that led to them.
+[Fleet figures of earlier commits](earlier-fleet-figures.md) has the final figures. This page has the runs that led to them.
 
 ## Checks that could not fail
 
@@ -70,7 +70,7 @@ Waiting hosts now recheck their paths to the seeds, which replaces links. The pr
 
 In the second run the processors had no idle time for over a minute, and the fleet then recovered by itself.
 
-The fragmentation presets ran alternately on two commits, with three workloads that were chosen before any result ([method](../docs/performance.md#method)):
+The fragmentation presets ran alternately on two commits, with three workloads that were chosen before any result ([method](earlier-fleet-figures.md#method)):
 
 | | b295d05 | 703e2fe |
 |---|---|---|

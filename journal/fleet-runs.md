@@ -1,6 +1,6 @@
 # What 1,800 daemons on real machines showed
 
-Final figures and setups are in [docs/performance.md](../docs/performance.md). Each figure here is one run.
+Final figures and setups are in [Fleet figures of earlier commits](earlier-fleet-figures.md). Each figure here is one run.
 
 ## The burst measures the machines
 
@@ -27,7 +27,7 @@ Some refusals that were due at 1.5 s reached the client after 2.1 s. One suspect
 
 ## Matchmaking and the floors, on commit 483ff5f
 
-The figures are in [docs/performance.md](../docs/performance.md). What they do not show:
+The figures are in [Fleet figures of earlier commits](earlier-fleet-figures.md). What they do not show:
 
 - The late share of the burst varied sevenfold between runs, and the floor's with it. Only the ratio within one run means anything: 0.9, 1.0 and 0.7 now, against 0.5, 1.4 and 1.0 on 4aa8a3e. Three runs do not separate these.
 - The burst runs were shortened to save machine time, and ended while fragments were still returned. Their convergence verdict failed on both commits. The `convergence` preset times each record instead.

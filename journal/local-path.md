@@ -4,7 +4,7 @@
 
 An allocation needs one socket round trip and one fdatasync. Earlier figures came from an overloaded machine, so the distance from that floor was unknown. Fleet runs also showed that, with many daemons on one machine, late starts follow the CPU time and disk requests of each allocation.
 
-The method and final tables are in [docs/local-performance.md](../docs/local-performance.md). Unless stated, figures here come from the same idle machine. Each variant is a build with one change removed, run alternately through `--builds`, three runs each.
+The method and final tables are in [One host's figures of earlier commits](earlier-local-figures.md). Unless stated, figures here come from the same idle machine. Each variant is a build with one change removed, run alternately through `--builds`, three runs each.
 
 ## Roofline
 
@@ -118,7 +118,7 @@ One hundred unfinished 7 MB bodies made the daemon 843 MB resident, because fast
 
 ## Against commit cc51cfe
 
-Both builds ran alternately, by the method of [the manual](../docs/local-performance.md#method). Times are p50 in ms.
+Both builds ran alternately, by the method of [those tables](earlier-local-figures.md#method). Times are p50 in ms.
 
 | | 7d88f77 | cc51cfe |
 |---|---|---|

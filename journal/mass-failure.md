@@ -100,6 +100,6 @@ No run that reported had a duplicate or a loss.
 
 ## Refusals again, on 384e031f
 
-Three runs with 1,800 daemons and seed 9305, alternating with 4c224661. [Fleet performance](../docs/performance.md#a-mass-failure-during-a-burst) has the figures. 4c224661 had 22,966 and 21,273 needless refusals, and its first run timed out.
+Three runs with 1,800 daemons and seed 9305, alternating with 4c224661. [Fleet figures of earlier commits](earlier-fleet-figures.md#a-mass-failure-during-a-burst) has the figures. 4c224661 had 22,966 and 21,273 needless refusals, and its first run timed out.
 
 d25c0967 had refused nothing, on seed 9201, with processors that waited 3 to 24 s. 384e031f refused 701 starts even in its calmest run, though none provably needlessly. The seed, the steal time and the code all differ, so **a regression is possible, and untraced.** [A later comparison](overload-at-1800.md) found none. The two needless examples that we printed are from the moment of the failure, in site b.

@@ -4,7 +4,7 @@
 
 The daemon answered in 0.4 ms, but a pod of the chart waited 69 to 80 ms for its address, and 11 to 16 s in a burst of 500. The runtime started `ptp`, which started `ringlet-ipam` and then `iptables` several times, and then `portmap`. IPv6 added about 1.8 s of duplicate address detection.
 
-The targets were one ADD within 1.25 times `ringlet-ipam` alone, and a p99 of 10 ms for 500 starts in 1 s on 8 cores. The final figures are in [docs/local-performance.md](../docs/local-performance.md).
+The targets were one ADD within 1.25 times `ringlet-ipam` alone, and a p99 of 10 ms for 500 starts in 1 s on 8 cores. The final figures are in [One host's figures of earlier commits](earlier-local-figures.md).
 
 ## Design
 
