@@ -54,9 +54,9 @@ Runs on a shared machine differ more than these changes do. So three runs with 1
 |---|---|---|---|---|
 | 0 | 25 | 18 | 73 | 0.46 |
 | 0.4 | 23 | 18 | 86 | 0.32 |
-| **0.8 (chosen)** | 18 | 9 | 55 | 0.31 |
+| 0.8 | 18 | 9 | 55 | 0.31 |
 
-The order leaves earlier, but the difference in refusals is within the noise. The limit's cost is that any request can wait 0.8 s behind 16 slow ones, after a pause of 1.8 s or more.
+The order leaves earlier, but the difference in refusals is within the noise. The limit's cost is that any request can wait 0.8 s behind 16 slow ones, after a pause of 1.8 s or more. That breaks the promise of 10 ms for an unproven gain, so **we removed the limit**; commit 1982829e has it.
 
 | Refusals, all four changes | 9bce0b70 | After |
 |---|---|---|

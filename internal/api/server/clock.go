@@ -45,13 +45,11 @@ type arrivalClock struct {
 	pauses stall.Detector
 	// These are times of this clock.
 	lastRequestTime, probeDueTime, earliestArrival, minArrival time.Duration
-	// pauseEndTime is the end of the last gap of at least api.RequestTimeout, even on an idle server.
-	pauseEndTime time.Duration
 }
 
 func newArrivalClock() *arrivalClock {
 	origin := time.Now()
-	c := &arrivalClock{getSystemTime: func() time.Duration { return time.Since(origin) }, pauseEndTime: -resumeLimitDuration}
+	c := &arrivalClock{getSystemTime: func() time.Duration { return time.Since(origin) }}
 	c.pauses.MinGap = api.RequestTimeout
 	c.startProbe = func() {
 		wakeup.AfterFunc(probeInterval, func() {
@@ -76,9 +74,6 @@ func (c *arrivalClock) readTimeLocked() time.Duration {
 	gap := c.pauses.MeasureGap(systemTime)
 	pause := c.pauses.RecordHeartbeat(systemTime)
 	now := c.pauses.GetActiveTime()
-	if gap >= api.RequestTimeout {
-		c.pauseEndTime = now
-	}
 	if pause == 0 && gap > maxUnreadTime {
 		c.minArrival = now - maxUnreadTime
 	}
@@ -103,13 +98,6 @@ func (c *arrivalClock) readTime() (now, pausedTime time.Duration) {
 	defer c.mutex.Unlock()
 	now = c.readTimeLocked()
 	return now, c.pauses.GetTotalStall()
-}
-
-func (c *arrivalClock) measureTimeSincePause() time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := c.readTimeLocked()
-	return now - c.pauseEndTime
 }
 
 // estimateArrival returns the earliest time at which the input that was just read can have arrived.

@@ -37,8 +37,6 @@ type connection struct {
 	table *connectionTable
 	// idleOrder is greater for a connection that became idle later.
 	idleOrder atomic.Int64
-	// releasePermit ends the connection's share of the resumeLimit, if it has one. Further calls do nothing.
-	releasePermit func()
 	// delivery, if not nil, awaits the write of the current reply.
 	delivery atomic.Pointer[func(send func() (isSent bool))]
 
@@ -78,7 +76,7 @@ func (t *connectionTable) addConnection(accepted net.Conn) *connection {
 	if len(t.open) >= t.maxCount && !t.evictOldestLocked() {
 		return nil
 	}
-	added := &connection{Conn: accepted, input: accepted, table: t, poller: newSocketPoller(accepted), releasePermit: func() {}}
+	added := &connection{Conn: accepted, input: accepted, table: t, poller: newSocketPoller(accepted)}
 	added.readDeadline.setOnSocket, added.writeDeadline.setOnSocket = accepted.SetReadDeadline, accepted.SetWriteDeadline
 	added.idleOrder.Store(t.lastIdleOrder.Add(1))
 	t.open[added] = struct{}{}
@@ -148,7 +146,6 @@ func (c *connection) beginRequest() bool {
 
 // endRequest follows a successful beginRequest, and precedes the write of the reply.
 func (c *connection) endRequest(replyBytes int) {
-	c.releasePermit()
 	c.idleOrder.Store(c.table.lastIdleOrder.Add(1))
 	if c.hasLargeReply = replyBytes > maxSmallReplyBytes; c.hasLargeReply {
 		c.table.addLargeReply(c, replyBytes)
@@ -200,7 +197,6 @@ func (c *connection) SetWriteDeadline(deadline time.Time) error {
 }
 
 func (c *connection) Close() error {
-	c.releasePermit()
 	c.finishDelivery(func() bool { return false })
 	c.table.mutex.Lock()
 	delete(c.table.open, c)

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 	"time"
 
@@ -57,9 +56,6 @@ type limitedListener struct {
 	poller *socketPoller
 	// backlogArrival is the earliest arrival of a connection in the listener's backlog.
 	backlogArrival time.Duration
-	resume         resumeLimit
-	// heldTime is how long resume has delayed the current backlog.
-	heldTime time.Duration
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -67,9 +63,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		hasBacklog := l.poller.pollEvents()&unix.POLLIN != 0
 		accepted, err := l.Listener.Accept()
 		if arrival := l.server.connections.clock.estimateArrival(); !hasBacklog {
-			l.backlogArrival, l.heldTime = arrival, 0
+			l.backlogArrival = arrival
 		} else {
-			l.backlogArrival = max(l.backlogArrival, arrival-maxBacklogTime-l.heldTime)
+			l.backlogArrival = max(l.backlogArrival, arrival-maxBacklogTime)
 		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -89,18 +85,8 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			if l.server.acceptsEmptyHost {
 				added.input = &emptyHostReader{connection: accepted}
 			}
-			if hasBacklog && added.hasEarlyInput {
-				l.awaitResumePermit(added)
-			}
 			return added, nil
 		}
-	}
-}
-
-func (l *limitedListener) awaitResumePermit(added *connection) {
-	waitTime, release := l.resume.acquirePermit()
-	if l.heldTime += waitTime; release != nil {
-		added.releasePermit = sync.OnceFunc(release)
 	}
 }
 

@@ -94,8 +94,7 @@ func (s *Server) Start(listener net.Listener) (stop func()) {
 	lifetime, stopClock := context.WithCancel(context.Background())
 	go s.connections.clock.readWhileIdle(lifetime)
 	go func() {
-		resume := resumeLimit{s.connections.clock, make(chan struct{}, maxResumedCount)}
-		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener), resume: resume})
+		result <- s.http.Serve(&limitedListener{Listener: listener, server: s, poller: newSocketPoller(listener)})
 	}()
 	return func() {
 		stopClock()
