@@ -203,6 +203,12 @@ Each of these messages is true, and no page promises otherwise.
 
 The daemon also accepts a key file with mode 0644, which the manual tells the operator to avoid.
 
+### Repetition at 40fa8bac
+
+One run with the packages of that commit repeated the installation, the upgrade from 4c224661, VXLAN, BGP, pools, stable addresses, the history, published ports, a reboot, a small site, the fence hook and `recover`. It found no duplicate, lost allocation or new fault. The fence hook's host was gone from `members` 3 s after the report, and `recover` took 6 s. Without root, the by-hand example worked, and `make demo` passed every verdict. A third demo at e77de38a, beside a simulation campaign, missed `local_speed` with 7 late starts of 1,726.
+
+In a new site's first second, `IN USE` is now `unknown`, but `FREE` can still show `~0`, within the lag that the manual states.
+
 ### Not tried
 
 The unit under systemd, the chart, Docker, containerd, and links with a delay, since the kernel lacked `netem`.
