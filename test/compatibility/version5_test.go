@@ -190,6 +190,7 @@ func TestSavedPortMappingsAreRestored(t *testing.T) {
 	}
 	savedDirectories, err := filepath.Glob(filepath.Join("testdata", "*", runtimeDirectoryName))
 	require.NoError(t, err)
+	require.NotEmpty(t, savedDirectories)
 	for _, savedDirectory := range savedDirectories {
 		owner := hostport.Owner{RuntimeDirectory: t.TempDir(), HostInterface: mappingInterface}
 		require.NoError(t, os.CopyFS(owner.RuntimeDirectory, os.DirFS(savedDirectory)))
