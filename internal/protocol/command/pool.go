@@ -83,9 +83,13 @@ func (c *poolCommand) requestStep(change block.PoolChange, needsRevision bool, n
 func (c *poolCommand) confirmRange(listed block.PoolRange, heldPool string, next func(heldCount int)) {
 	span, _ := c.node.Replica.Plan().ToSpan(listed.Prefix)
 	c.Auditor.ConfirmPool(span, heldPool, func(confirmation *audit.Confirmation) {
-		if listed.State == block.RangeActive {
-			// The owners have confirmed it before.
-			confirmation.UnconfirmedOffsets.Clear()
+		if silent := &confirmation.UnconfirmedOffsets; listed.State == block.RangeActive && !silent.IsEmpty() {
+			state := c.node.Replica
+			c.finishCommand(c.refuseCommand(advice.CausePlanUnconfirmed,
+				"cidr %s of pool %q is active, but the containers of %d addresses are unknown, because owners such as %s have not answered; "+
+					"repeat the command once they are reachable or reclaimed",
+				listed.Prefix, c.name, silent.Count(), view.DescribeHost(state, state.Ring().Lookup(silent.Minimum()).Owner)))
+			return
 		}
 		if err := c.checkConfirmation(confirmation); err != nil {
 			c.finishCommand(fmt.Errorf("cidr %s of pool %q is %s: %w", listed.Prefix, c.name, listed.State, err))

@@ -108,3 +108,25 @@ func TestPoolNeedsVersion5AndAKnownSite(t *testing.T) {
 	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "z").Wait().Err, `no site "z"`)
 	require.NoError(t, a[0].AddPool(poolName, poolCIDR, "b").Wait().Err)
 }
+
+// N468: an operator opens a firewall on the strength of that list.
+func TestRepeatedAdditionFailsIfItCannotListAnOwnersContainers(t *testing.T) {
+	cluster, a, b := startSites(t, 0)
+	owner := b[2]
+	require.NoError(t, owner.Claim(poolOffset).Wait().Err)
+	require.Len(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Result.Holders, 1)
+	cluster.Isolate(owner)
+	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err, "is active, but the containers of")
+
+	cluster.Heal()
+	requireIdle(cluster)
+	for _, host := range []*simulator.Host{a[1], b[0], a[2], b[1]} {
+		// The pool's addresses change their owner during the command.
+		call := a[0].AddPool(poolName, poolCIDR, "")
+		require.Equal(t, 7, host.AllocateManyFrom(poolName, 7))
+		require.NoError(t, call.Wait().Err)
+		require.Len(t, call.Result.Holders, 1)
+		host.ReleaseAll()
+		cluster.RunFor(2 * time.Second)
+	}
+}
