@@ -7,7 +7,7 @@ var poolPlanTests = Test{"internal/protocol/planning", "Pool"}
 // poolMutations remove the rules of named pools.
 var poolMutations = []Mutation{
 	removeTestedRule("pool-change-skips-owners", poolPlanTests,
-		Edit{"protocol/command/pool.go", "if listed.State == block.RangeActive {\n\t\t\t// The owners", "if true {\n\t\t\t// The owners"}),
+		Edit{"protocol/command/pool.go", "if silent := &confirmation.Unconf", "confirmation.UnconfirmedOffsets.Clear()\nif silent := &confirmation.Unconf"}),
 	removeRule("pool-removal-ignores-holders", Edit{"protocol/command/pool.go", "if heldCount > 0 {", "if false {"}),
 	removeRule("claim-ignores-pool", returnEarly("core/allocator/pool.go", "checkNamedPool(request Request) error", "nil")),
 	removeTestedRule("ordinary-request-gets-pool-address", Test{"internal/core/allocator", "TestPendingRangeOfAnActivePool"},
