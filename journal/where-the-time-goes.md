@@ -10,47 +10,78 @@
 
 ## The table
 
-One run of `zones` on e2652841, at full size, on 140 virtual machines of 8 cores. They lost 12% of their time to steal, the worst 55%. Their traffic passes through tunnels, and their speeds differ by up to a factor of 2. There was no duplicate and no loss among 1.34 million addresses.
+One run of `zones` on the release's commit, 40fa8bac, at full size, on 140 virtual machines of 8 cores. They lost 11% of their time to steal, the worst 60%. Their traffic passes through tunnels, and their speeds differ by up to a factor of 2. There was no duplicate and no loss among 1.34 million addresses.
 
-The limits use two probes of the same run, at their medians: a bare fdatasync took **0.76 ms** (p99 29 ms), and a bare round trip **2.7 ms** (p99 40 ms). The load is open-loop, so a phase with a schedule cannot end before it. For phases, the shares are of all processors of the first 90% of the machines; *other* is the kernel and the tunnels, and *disk* is the share of the time in which some task waited for one. For starts, they divide the mean time of the fastest 90%.
+The limits use two probes of the same run, at their medians: a bare fdatasync took **0.70 ms** (p99 29 ms), and a bare round trip **2.4 ms** (p99 45 ms). The load is open-loop, so a phase with a schedule cannot end before it. *CPU* is the daemons' measured time, spread over all cores. For phases, the shares are of all processors of the first 90% of the machines; *other* is the kernel and the tunnels, *disk* is the share of the time in which some task waited for one, and the traffic is one machine's. For starts, the shares divide the mean time of the fastest 90%.
 
 | Phase or start | Limit, and how it is counted | Half, 90%, last; or median, p99 | Up to the 90% | Why the last were last |
 |---|---|---|---|---|
-| Founding | 4.5 s: the daemons' CPU time, on 8 cores | 15.8, 18.1, **24.6 s** | Daemons 25%, other 6%, steal 7%, idle 61%; disk 6%; 9 MB/s sent. `init` first listens for 5 s. | Slower machines: 35% steal, against 7% |
-| Warm-up, 854,000 starts | 80 s of schedule; CPU 7.8 s | 79.9, 80.0, 80.0 s | Daemons 10%, other 5%, steal 12%, idle 71%; disk 4%; 1.1 MB/s | No tail |
-| Steady load, 2,000 starts a second | 10 s of schedule; CPU 0.5 s | 9.95, 10.00, 10.02 s | Daemons 5%, other 5%, steal 9%, idle 80%; disk 2%; 0.4 MB/s | No tail |
-| Burst, 98,000 more starts | 10 s of schedule; CPU 1.5 s | 9.99, 10.00, 10.12 s | Daemons 15%, other 5%, steal 11%, idle 66%; disk 5%; 2.1 MB/s | Slower machines (34% steal), with 21% more starts |
-| Mass join, until the last first address | 60 s of schedule; CPU 10 s | 60.0, 61.2, 62.6 s | Daemons 17%, other 5%, steal 12%, idle 64%; disk 5%; 2.3 MB/s | The last joiners' wait, on slower machines (23% steal) |
-| A record's spread, median of 14,252 | 8 ms: a sync and 5 hops of a tree | 1.42, 1.72, **2.19 s**; the last at p99 4.5 s | Waiting for a wave: 1.0 s pass before the median machine's first host has it | Waiting for others, while joins change the tree. The last host takes 1.1 s in steady load, and 2.2 to 2.9 s during the joins. |
-| Final agreement | 8 ms, as for one record | 5.24, 5.33, **5.37 s** | Idle 65%. The ring still changed once a second for 5 s after the load. | No tail: all wait for the last wave |
-| Local start, 473,626 | 0.76 ms: one sync | **1.69**, 99 ms | Of 2.3 ms: disk 64%, socket and wake-ups 23%, the driver's lag 9%, handler 3% | Slower machines: 56% steal. Of 244 ms, disk 65% and socket 29% |
-| Start that waited for a grant, 450 | 4.2 ms: a round trip and 2 syncs | **148**, 961 ms | Of 184 ms: peers 43%, disk 35%, socket 19%, at 42% steal | Slower machines: 67% steal. Of 980 ms, disk 89% |
-| Move, 7,676 | 4.2 ms over an open link; 9.6 ms with a dial | **20.6**, 296 ms | Of 26 ms: peers 88%, disk 7%, socket 3% | Waiting for others (79% of 509 ms), at 43% steal |
-| Joiner's first start, 1,548 | 68 ms: the launch, 5 round trips and 4 syncs, without the ring's transfer | **1.15**, 3.85 s | Of 1.14 s: until it serves 93%, launch 4%, grant 2% | Slower machines: 60% steal. Of 5.1 s, 89% until it serves |
+| Founding | CPU 4.1 s | 15.3, 16.7, **19.1 s** | Daemons 25%, other 6%, steal 6%, idle 63%; disk 6%; 9.8 MB/s sent. `init` first listens for 5 s. | Slower machines: 19% steal |
+| Warm-up, 854,000 starts | 80 s of schedule; CPU 7.0 s | 79.96, 79.99, 80.01 s | Daemons 9%, other 5%, steal 10%, idle 74%; disk 3%; 1.1 MB/s | No tail |
+| Steady load, 2,000 starts a second | 10 s of schedule; CPU 0.5 s | 9.95, 10.00, 10.09 s | Daemons 5%, other 5%, steal 10%, idle 79%; disk 2%; 0.4 MB/s | Slower machines: 17% steal |
+| Burst, 98,000 more starts | 10 s of schedule; CPU 1.4 s | 9.99, 10.00, 10.08 s | Daemons 14%, other 6%, steal 9%, idle 70%; disk 4%; 2.1 MB/s | Slower machines (35% steal), and more work (61% more starts) |
+| Mass join, until the last first address | 60 s of schedule; CPU 9.0 s | 60.0, 60.3, 64.5 s | Daemons 15%, other 6%, steal 10%, idle 67%; disk 4%; 2.2 MB/s | Slower machines: 16% steal, and an fdatasync of 136 ms at p99 |
+| A record's spread, median of 14,130 | 7 ms: a sync, and 5 hops of a tree | 1.44, 1.75, **2.30 s**; the last at p99 7.5 s | Waiting for a wave: about 1.1 s pass before the median machine's first host has it | Two machines, with 60% and 27% steal, and one with 6% for an unknown reason, were last for most records over 5 s. The last host takes 1.2 s in steady load, and 2.3 to 4.3 s during the joins. |
+| Final agreement | 7 ms, as for one record | 3.21, 3.28, **3.32 s** | Idle 61%. The ring still changed once a second for 3 s after the load. | No tail: all wait for the last wave |
+| Local start, 473,607 | 0.70 ms: one sync | **1.50**, 109 ms | Of 2.0 ms: disk 63%, socket and wake-ups 24%, the driver's lag 9%, handler 4% | Slower machines: 64% steal. Of 259 ms, disk 58% and socket 33% |
+| Start that waited for a grant, 430 | 3.8 ms: a round trip and 2 syncs | **117**, 769 ms | Of 122 ms: peers 40%, socket 30%, disk 23%, at 48% steal | Slower machines: 68% steal. Of 902 ms, peers 58% and socket 37% |
+| Move, 7,625 | 3.8 ms over an open link; 8.7 ms with a dial | **19.7**, 286 ms | Of 25 ms: peers 89%, disk 6%, socket 3% | Waiting for others: 91% of 512 ms |
+| Joiner's first start, 1,561 | 57 ms: the launch, 5 round trips and 4 syncs, without the ring's transfer | **0.77**, 4.0 s | Of 0.78 s: until it serves 94%, launch 5% | Slower machines: 66% steal. Of 6.5 s, 88% until it serves |
 
-[The testbed's report](../docs/internals/testbed-multi-machine.md#where-the-time-goes) prints these figures. Three machines in four timed the records. The divisions by steal time and by trace time below come from a one-off script over the same histories.
+The phases with a schedule are within 8% of their limits, and a local start is at 2.1 times its own. Everything that needs a peer is further away.
+
+[The testbed's report](../docs/internals/testbed-multi-machine.md#where-the-time-goes) prints these figures. Three machines in four timed the records. The divisions by steal time and by trace time come from a one-off script over the same histories.
 
 ## What stands in the way
 
-**1. Steal time makes the late starts.** 11.8% of the starts were late. By the steal time of their machine in that second:
+**1. Steal time makes most late starts.** 10.8% of the starts were late. By the steal time of their machine in that second:
 
 | Steal | Local starts | Median, p99, ms | Late | A bare fdatasync over 10 ms |
 |---|---|---|---|---|
-| Under 1% | 82,955 | 1.21, 7.9 | 0.69% | 0.08% |
-| 1% to 5% | 147,889 | 1.42, 11.6 | 1.2% | 0.08% |
-| 5% to 15% | 111,635 | 1.84, 23 | 3.1% | 0.49% |
-| 15% to 30% | 59,395 | 3.12, 52 | 11% | 3.1% |
-| 30% and more | 71,752 | 9.99, 366 | 50% | 25% |
+| Under 1% | 114,245 | 1.11, 6.5 | 0.51% | 0.03% |
+| 1% to 5% | 156,367 | 1.36, 11 | 1.2% | 0.10% |
+| 5% to 15% | 95,656 | 1.76, 22 | 3.1% | 0.47% |
+| 15% to 30% | 44,533 | 2.97, 49 | 11% | 3.0% |
+| 30% and more | 62,845 | 11.3, 418 | 54% | 28% |
 
-Steal does not explain the first row, which misses the target of 0.1% too. There the daemon's wait for its log exceeded 10 ms four times as often as the probe. That wait includes getting a processor back, which 126 daemons share at a lower priority than the probe.
+Steal does not explain the first row, which misses the target of 0.1% too. There the daemon's wait for its log exceeded 10 ms in 0.20% of the starts. That wait includes getting a processor back, which 126 daemons share at a lower priority than the probe.
 
-The verdict `refusal` failed, with 14 needless refusals and one after 2.4 s. Those of the measured phase came from two machines at about 80% steal.
+The verdict `refusal` failed, with 10 needless refusals, the slowest after 2.7 s. They came from two machines at 70% to 90% steal.
 
-**2. A move needs a dial.** Moves were 7,167 of the 8,728 starved starts, and joiners' first starts 1,127. Only 434 other starts starved. Even without steal a move took 13.9 ms, and [its three round trips](cost-of-a-move.md) are 6 ms of that. No change short of standing links reaches 10 ms on this network.
+**2. A move needs a dial.** Moves were 95% of the starved starts, and alone put the worst window at 3.0%. Of the starts that accept any address, 0.09% starved, and 0.55% in the burst's worst window. Even on a machine without steal a move took 14.6 ms, and [its three round trips](cost-of-a-move.md) are 6 ms of that.
 
-**3. A joiner fetches the whole ring before it serves.** That takes 1.0 s even without steal. It pulled 147,000 records for 99,000 new ones, in 7 catch-ups. The seeds used 14% of a core, 70% of it to answer queries.
+**3. A joiner fetches the whole ring, 98,000 records, before it serves.** That takes 0.67 s without steal, and 1.2 s at p99. The target of 3 s is missed only through the 10% of the joiners whose machine had over 30% steal.
 
-**4. The root starts one wave a second under load.** That is a choice: a record spreads 270 times slower than the limit, and a daemon uses 0.78% of a core. Merging waves is 30% of that, and writing to sockets 4%.
+**4. The root starts one wave a second under load.** That is a choice: a record spreads 330 times slower than the limit, and a daemon uses 0.75% of a core. Merging waves is 26% of that, and writing to sockets 5%.
+
+## What the last changes gained
+
+The table's first version was of e2652841, before [the changes to joins](mass-join.md). These are single runs with different seeds and machines, so small differences mean nothing.
+
+| `zones` | e2652841 | 40fa8bac |
+|---|---|---|
+| Steal, mean, % | 12 | 11 |
+| Joiner's first start: median, p99, s | 1.15, 3.9 | 0.77, **4.0** |
+| The same, under 1% steal | 1.00, 1.9 | 0.67, 1.2 |
+| Joiners whose first start starved; "serving" now includes the first grant | 1,127 | 4 |
+| Records that a joiner pulled for each new one | 1.49 | 1.04 |
+| A seed's CPU during the joins, % of a core | 14.5 | 1.6 |
+| The most that a host sent, kB/s | 852 | 96 |
+| Founders' changes of a parent | 17,667 | **37,872** |
+| Record to the last host: median, p99, s | 2.2, 4.5 | 2.3, **7.5** |
+| CPU per daemon, % of a core | 0.81 | 0.75 |
+| Needless refusals | 14 | 10 |
+
+**Wrong guess.** We expected fewer changes of a parent, and so faster records during the joins. The changes doubled, and the records were no faster.
+
+## zones-faults
+
+One run on 40fa8bac, on the same machines with new daemons, at 10% steal. There was no duplicate and no loss among 1.34 million addresses. **It failed two verdicts that 9b4a30c0 had passed.**
+
+- **`refusal`: 44 needless refusals.** Fifteen came from one machine at 68% to 80% steal. The other 29 came from one bursting host on a healthy machine, during the mass failure. That is a bug, [N467](bugs/n467-burst-beside-silent-hosts.md). The simulator shows the same symptom on an earlier commit too.
+- **`convergence`: one record seemed never to reach one host. That is an error of the testbed.** No host logged the record as its author. It first appeared in one site 0.5 s after the first daemon of a machine there had rebooted, and only that machine seemed to lack it. So its author had probably saved it, and lost the log line in the kill. All 114 hosts of that machine showed another machine's digest within 2.6 s of the heal. The checker is unchanged, and [its limits](../docs/internals/testbed.md#verdicts) name the case.
+
+The records from before the heal reached the median machine after 1.8 s, the site that had been cut off after 5.1 s, and the machine with the most steal after 9.3 s. The report says 17.1 s, for the reason [below](#the-measurement). Records took 5.7 s to the last host at the median, and 13 s at p99; the last machines had rebooted, or had much steal.
 
 ## Where it breaks
 
@@ -77,10 +108,11 @@ Each preset ran once on 4537a2aa, with 4,000 daemons on 35 machines, at 9% steal
 
 **The target of 0.1% ends between 92% and 95% full, and the collapse begins at two free addresses per host.** At 99% most hosts have none, so 37% of the starts waited for a grant. The median grant took 11 ms, 2.6 times its limit and just over the threshold. Both needless refusals came from one machine at 80% steal. Records rose to about 3,200 a second, the size of a wave, and still spread within 2 s.
 
-**Agreement after the load is the closest to a broken promise.** The ring changed every second for 18.6 s after `rate-ramp`, and for 12.6 s after `fill-ramp`; the checker allows 30 s. That hosts were returning fragments is a guess. In all three runs it then still changed about every 5 s until the end.
+**Agreement after the load is the closest to a broken promise.** The ring changed every second for 18.6 s after `rate-ramp`, and for 12.6 s after `fill-ramp`; the checker allows 30 s. That hosts were returning fragments is a guess. In every run it then still changed about every 5 s until the end.
 
 ## The measurement
 
-- A record is timed only if its author logged it first. That removed 4,055 of 18,307 keys. Without the rule, one joiner that stored the founding records as its own raised the p99 from 4.5 to 14.8 s.
-- Eight keys still seem to take 11 to 60 s. Some machines' founders had received only a later record, and a joiner logged the old one. So the report's maximum is too high.
-- The debug logs that time the records cost little: 0.82% of a core with them, and 0.78% without.
+- A record is timed only if its author logged it first. That removed 4,055 of 18,307 keys in the first run. Before the rule had the word "first", one joiner that stored the founding records as its own raised the p99 from 4.5 to 14.8 s.
+- A few keys, eight in the first run, still seem to take 11 s or more. On some machines they first appear that late, apparently in a joiner's log, where the founders had received only a later record. So the report's maximum, and its time for a heal, are too high. The 9.3 s above omit each machine whose first and last arrival are equal.
+- The debug logs that time the records cost little: 0.75% of a core with them, and 0.73% without.
+- The runs cost 173 core-hours for the first table, 58 for the two ramps, and 306 for the release's two presets.

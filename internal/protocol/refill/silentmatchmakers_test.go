@@ -1,0 +1,64 @@
+package refill_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
+)
+
+// runBurstThroughFailure starts 50 containers a second on two hosts for 8 s. After 3 s, it pauses a quarter
+// of the site's other hosts and 9 of its 15 matchmakers. freeCount is what the running hosts have left.
+func runBurstThroughFailure(t *testing.T, seed uint64) (refusedCount, freeCount int) {
+	const freeCountPerHost, pausedMatchmakerCount, startInterval = 10, 9, 20 * time.Millisecond
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/20", 200)
+	for _, host := range cluster.FilterHosts((*simulator.Host).IsServing) {
+		for range refilltest.CountFree(host) - freeCountPerHost {
+			host.AllocateNext()
+		}
+	}
+	cluster.RunFor(20 * time.Second)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for _, hosts := range [][]*simulator.Host{others, matchmakers} {
+		random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	}
+	runningCount := len(others) * 3 / 4
+	var starts []*simulator.Call[block.Offset]
+	for elapsed := time.Duration(0); elapsed < 8*time.Second; elapsed += startInterval {
+		if elapsed == 3*time.Second {
+			for _, host := range slices.Concat(others[runningCount:], matchmakers[:pausedMatchmakerCount]) {
+				host.Pause()
+			}
+		}
+		starts = append(starts, others[0].AllocateNext(), others[1].AllocateNext())
+		cluster.RunFor(startInterval)
+	}
+	for _, start := range starts {
+		if start.Wait().Err != nil {
+			refusedCount++
+		}
+	}
+	for _, host := range others[:runningCount] {
+		freeCount += refilltest.CountFree(host)
+	}
+	return refusedCount, freeCount
+}
+
+// About one seed in eight shows the bug, so the test searches for one and survives a change of timing.
+func TestBurstIsServedAlthoughManyMatchmakersFallSilent(t *testing.T) {
+	t.Parallel()
+	const firstSeed, maxSeedCount = 11, 100
+	var violation error
+	for seed := uint64(firstSeed); seed < firstSeed+maxSeedCount && violation == nil; seed++ {
+		if refusedCount, freeCount := runBurstThroughFailure(t, seed); refusedCount > 0 && freeCount > refusedCount {
+			violation = fmt.Errorf("seed %d: %d starts were refused beside free addresses, of which running hosts have %d", seed, refusedCount, freeCount)
+		}
+	}
+	knownbug.ExpectFailure(t, "N467", violation, "refused beside free addresses")
+}
