@@ -355,3 +355,78 @@ The testbed's own `space_return` verdict passed, because it excuses a site witho
 No run had a duplicate or a lost allocation, and every heal converged. The check does **not** pass on 7d88f77: both runs of `release-check` break the refusal promise, and `lost-site` fails.
 
 One product change followed: 132520d sends `init`'s proposal to each seed over a direct link. This check was not repeated on it.
+
+## The release check of cluster version 5
+
+A model that wrote none of the product's code recorded what clients sent to unchanged daemons, and checked it with a Python checker that shares no code with the testbed. The release candidate was 40fa8bac. **No run had a duplicate or a lost allocation.** The check found two wrong answers and one needless refusal, which are fixed.
+
+### Promises
+
+| Promise | How the record is checked |
+|---|---|
+| Uniqueness | No two holds of an address overlap, among API calls and CNI containers. |
+| Durability, and the API's replies | Each ID's calls and its host's lists are linearizable, through every fault. |
+| Local speed | Only that a host with free addresses neither refuses nor waits over 1 s for a peer |
+| Refusal over guessing | A reply comes within 2 s. No refusal occurs beside a reachable donor with four free addresses, once the faults have been unchanged for 8 s. In a full block, 1 to 12 addresses are freed on some hosts, and 2.2 s later as many starts on random hosts must succeed. |
+| Convergence | One digest within 30 s of a heal; then `check` passes, and the ring covers the block once. |
+| Space returns | At the end, one host can allocate every remaining address, of each pool too. |
+| Pools | A request gets an address of its pool, in that pool's site. No other request gets one while the pool is active. `pool add` names every earlier holder, and `pool remove` succeeds only without one. |
+| Static and moving addresses | A request gets that address, or an error that names a real holder. A released one stays pinned, and a reserved one goes to no other request. |
+| History | Every holder is listed or inside a reported gap, and no listed holder is invented. |
+| CNI | The interface has the reply's address. An ADD after a reboot returns the same one, a failed ADD has code 11, and DEL succeeds while the daemon is down. |
+| Routing | A UDP packet through VXLAN, of either family and nearly the full MTU, reaches the right container with its source address. Connected pairs lose none while a daemon is down or paused. |
+| Upgrade | All of this holds while hosts of 4c224661 upgrade or roll back under faults, and through the raise. Packets are checked once every host has the tunnel. |
+
+### Method
+
+Each cluster has 3 to 70 hosts in one to five sites, on a /22 to /24 that is 50% to 100% full, with up to 80 ms of delay each way. Every host has its own network, PID and mount namespaces and boot ID. The demand is lognormal, and moves between hosts every few seconds. A pool is added and removed throughout, and eight addresses keep moving.
+
+The faults overlap: kills, pauses, reboots, deleted or rolled-back data directories, reinstalled and destroyed machines, joins, leaves, drains and reclaims; full, one-way, partial and flapping splits, resets, packet loss and delays.
+
+The checker reported all 16 planted violations. Five were planted in running clusters: a false declaration that causes a duplicate, an unrecorded release, a withheld address, dropped VXLAN packets and an unrecorded split. Eleven were altered records.
+
+### Finds
+
+| Bug | What a client saw | Found on |
+|---|---|---|
+| [N463](bugs/n463-restarted-donor-hides-a-gap.md) | After a donor's restart, `lookup --at` said that no container had an address that one had. | 9bce0b70 |
+| [N464](bugs/n464-relayed-last-resort.md) | An upgraded host was refused while an old host had pinned addresses. This matches the refusal that an earlier check had left unexplained. | 9bce0b70 |
+| [N468](bugs/n468-repeated-pool-add-omits-an-owner.md) | A repeated `pool add` succeeded without naming the containers of a silent host. | 40fa8bac |
+
+Each has a reproduction with three to six daemons, which passes after its fix. Three more clusters passed on 78870271, which has the last of those fixes. Before the release candidate, 70 clusters ran 1.6 million requests on six commits. Many shared the machine with 1,800 daemons, so their timing was not judged.
+
+### Result on 40fa8bac
+
+Fresh seeds, four clusters at a time on five cores. Steal time was at most 0.4%.
+
+| Measure | Count |
+|---|---|
+| Clusters; those that began on 4c224661; hosts | 24; 9; 374 |
+| Requests, of which 146,000 are status samples | 547,909 |
+| Drawn faults and upgrades, of which some do nothing | 1,355 |
+| Successful `PUT`s; reuses of an address on another host | 138,050; 63,648 |
+| Grants from pools; of moving addresses; through CNI ADD | 13,401; 8,302; 3,340 |
+| Duplicates; losses | 0; 0 |
+| Starts beside the last free addresses; those in a mixed fleet; refused | 1,046; 647; 0 |
+| Heals; the slowest convergence | 43; 7.8 s |
+| Slowest refusal, with up to 15 hosts; with 70 | 1.92 s; **4.3 s** |
+| Holds compared with the history; wrong | 123,061; 0 |
+| Judged packet exchanges; those with a daemon down; without a reply | 36,077; 249; 0 |
+| Exchanges within 1 s of an ADD; those that needed a retry | 3,946; 23 |
+
+The two clusters of 70 hosts saturated the cores. Their recorder itself ran over 50 s late in all, so those runs cannot show whether a refusal took over 2 s.
+
+Besides N468, the checker reported five clusters, each for documented behaviour:
+
+- **Three ended early with [N218](bugs/n218-reboot-stops-reclaim.md):** a destroyed host's space did not return, because a voter had rebooted. On an earlier commit that also happened in a site of six hosts, after several splits. The notice named one silent voter, so we infer that the site then had only three.
+- **One address leaked.** A DEL ran while the daemon was starting after a boot, and the host lost power 33 ms later. The plugin can make a durable copy only once the daemon has linked that directory. Collection should free the address after an hour; the run was too short to show that.
+- **One host's starts waited about 1.3 s** beside five free addresses, all of them pinned ([N247](bugs/n247-unreserve-keeps-pins.md)).
+
+**Changed tests.** The same model reviewed every test that changed from 9bce0b70 to 78870271, and found none less strict. N464's test repeats a refused start twice, as N461's did, so it can miss an intermittent refusal.
+
+### Not covered
+
+- The 10 ms limit, and fleets of over 75 hosts.
+- Real disks: the data was on a tmpfs, so a reboot lost no unsynced write, and no disk was full or slow. No machine was restored from a snapshot or cloned.
+- Kubernetes, Docker, `ringlet-ipam`, published ports, masquerading, BGP, direct routes and switches between routing modes.
+- `recover`, imports, added blocks, key rotation, fence hooks, collection, `explain`, and the history's search by name and retention.
