@@ -121,6 +121,10 @@ func (w *waveRelay) startWave() {
 	}
 	if base.ID == w.State.Ring().Digest() {
 		w.isEstablishedRoot = true
+		// After a start of the process, getHead follows the checkpoints that pulls store, which no wave has named.
+		if slices.ContainsFunc(w.links.gossipPeers, func(l *peerLink) bool { return l.isChild && l.sentHead != base.ID }) {
+			w.announceHead(base.ID)
+		}
 		return
 	}
 	now := w.Environment.Now()
