@@ -16,7 +16,7 @@ An idle host met 10 ms, but the benchmarks omitted what a host does during a dep
 | ADD on saturated cores | 27, 21, 24; 1.18, 1.10, 1.01 | 26, 26, 26; **1.08, 1.12, 1.08** | 0.9 |
 | DEL | 35, 53, 33; 1.05, 1.09, 1.10 | 8.8, 8.0, 7.4; **0.26, 0.25, 0.24** | 0.15 |
 
-Later, on 8 cores of an idle machine, 4c224661 alternated with 70c7a8a5, whose figures are in [the manual](../docs/local-performance.md#a-busy-host). 4c224661 took 261, 278 and 300 ms on a nearly full host; 35, 33 and 38 ms beside 35,000 CIDRs; 18, 15 and 22 ms on saturated cores; 59, 59 and 60 ms for a DEL; and 0.44, 0.46 and 0.55 ms at the socket. Its burst had a p99 of 7.6, 6.9 and 9.0 ms.
+Later, on 8 cores of an idle machine, 4c224661 alternated with 70c7a8a5, whose figures are in [the manual](../docs/local-performance.md#a-busy-host). 4c224661 took 261, 278 and 300 ms on a nearly full host; 35, 33 and 38 ms beside 35,000 CIDRs; 18, 15 and 22 ms on saturated cores; 59, 59 and 60 ms for a DEL; and 0.44, 0.46 and 0.55 ms at the socket. Its burst had a p99 of 7.6, 6.9 and 9.0 ms. In those runs 70c7a8a5 had 0.41, 0.39 and 0.46 ms at the socket, and 7.8, 7.4 and 8.5 ms in the burst.
 
 Two rows are measured against a80d4a5, on 8 cores of that machine. The target of both is to be no slower, and **both miss it.**
 

@@ -1,6 +1,30 @@
 # Fleet figures of earlier commits
 
-[Fleet performance](../docs/performance.md) had these tables until runs of a later commit replaced them. It defines the terms. The mass failure is from the development of cluster version 5, and the other sections are from 4c224661 or before. Bold figures missed the target of their time.
+[Fleet performance](../docs/performance.md) had these tables until runs of a later commit replaced them. It defines the terms. The first two sections are from the development of cluster version 5, and the others from 4c224661 or before. Bold figures missed the target of their time.
+
+## 16,000 hosts
+
+The hosts share one /12 in 8 zones. It is 80% to 92% full, at 2,000 starts a second, of which 3% move an address from another host. A burst adds 98,000 containers, and 1,600 hosts join within a minute. `zones-faults` adds a mass failure during the burst, which hits 2,060 hosts, and a split during the joins. Each preset ran once on 140 machines, with about 485,000 measured starts: `zones` on commit e7849f9e, and `zones-faults` on 9b4a30c0.
+
+| Measure | `zones` | `zones-faults` | Target for `zones` |
+|---|---|---|---|
+| Duplicates; losses | 0; 0 | 0; 0 | 0 |
+| Refusals; of those, needless | 79; **49** | 710; 0 | 0 needless |
+| Slowest refusal, s | 1.9 | 1.6 | < 2 |
+| Starved in the worst 10 s, % | **4.6** | 17.6 | ≤ 0.1 |
+| Starved overall, % | 2.2 | 2.6 | |
+| Of the starts that accept any address, % | 0.8 | 1.2 | |
+| Late overall, % | 14.8 | 13.9 | |
+| Median start, ms | 1.7 | 1.7 | |
+| Mean CPU per daemon, % of a core | **0.92** | 1.18 | ≤ 0.8 |
+| Sent per daemon, kB/s | 10.1 | 13.3 | ≤ 14 |
+| Largest peak memory of a daemon, MB | 59 | 62 | ≤ 64 |
+| Starts that reuse an address within its delay; within 10 s, % | 27; 2.00 | 27; 2.6 | ≤ 2 within 10 s |
+| From a joiner's start to its first address, p99, s | **8.7** | 6.1 | ≤ 3 |
+| Agreement after the heal, for one record in seven, s | | 10.0; the testbed [reports 20.8](record-spread-at-16000-hosts.md) | |
+| Steal time, mean; worst machine, % | 16; 71 | 14; 50 | |
+
+Nearly every move of an address counts as starved, because it needs three round trips of 2 to 3 ms and several syncs. The other starved starts were in the burst, or on joiners. Most late starts waited for no peer: a bare fdatasync took 20 to 34 ms at p99 on these machines. The four machines that logged most of the refusals in `zones` lost up to three quarters of their time to steal.
 
 ## A mass failure during a burst
 

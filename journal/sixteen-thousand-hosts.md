@@ -39,7 +39,7 @@ With the testbed's fault, `release-check` on eb1824a9 failed `refusal` (36,422, 
 
 ## 16,000 daemons on 140 machines
 
-[Fleet performance](../docs/performance.md#16000-hosts) has the figures. Each preset ran once, on its own cluster and key. `zones-faults` took 188 core-hours, and `zones` 191.
+[Fleet figures of earlier commits](earlier-fleet-figures.md#16000-hosts) has the figures. Each preset ran once, on its own cluster and key. `zones-faults` took 188 core-hours, and `zones` 191.
 
 **Question 2: yes.** `zones-faults` passed every verdict but `local_speed`, at the first attempt. All founders served 21 s after `init`. Two faults had been fixed just before it: `init` dropped its large proposals (N454), and pulls repeated records ([pull coverage](pull-coverage.md)). The hosts pulled 1.6 records for each new one, against 5.9 on 36 machines; the delays between sites differ too, so that is not the fix's gain alone.
 
