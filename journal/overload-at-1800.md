@@ -78,6 +78,20 @@ One run each of 3f554ea0, on the otherwise idle machine of the first table. Its 
 
 `mass-failure` starved 2.2% of its starts instead of 3.1% to 3.6%, but refused more. Together with the runs of 450 daemons, that leaves open whether the changes for resumed hosts cost refusals elsewhere. An order that counts as lost can be filled after all, which doubles the exports; one traced host did that.
 
+## The changes for resumed hosts lost
+
+`mass-failure --seed 9305`, alternately on an otherwise idle machine. Neither build has the limit on connections.
+
+| | Without commit 0dbf0739 | With it: 40fa8bac |
+|---|---|---|
+| Refusals | 1,504; 267; 293 | 1,449; 1,183; 4,219 |
+| Needless | 31; 0; 0 | 2; 0; 2,661 |
+| Starved on hosts without a fault, % | 0.15; 0.06; 0.05 | 0.34; 0.18; 0.39 |
+| CPU per daemon, % of a core | 0.72; 0.64; 0.66 | 0.74; 0.71; 0.91 |
+| Steal time, % | 0.03; 0.05; 0.05 | 0.84; 0.27; 0.13 |
+
+The steal time favours the first column a little. But no comparison on real daemons showed a gain, so **we removed that commit**, with its four matchmakers and its lost orders. Its two cases stay open as [N472](bugs/n472-resumed-host-waits-for-its-matchmakers.md). Our wrong guess was that a simulator without contention for processors could judge a change for a saturated machine.
+
 ## What remains
 
 - **Exports run in series.** In four traced hosts a quorum write took up to 650 ms. A matchmaker exports the first collected part at once, and the rest waits for that write, or is dropped after 500 ms as stalled. So 250 addresses arrive about a second after the order. Concurrent batches would save one write, but a split would then lock more addresses. That is the next thing to build.

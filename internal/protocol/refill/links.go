@@ -11,10 +11,6 @@ import (
 // linkCount is the number of matchmakers that a host reports to, and of the parents of a matchmaker.
 const linkCount = 2
 
-// resumeLinkCount replaces linkCount while a resuming host has urgent demand. Its member table is outdated,
-// its matchmakers may have failed with it, and its requests leave no time to dial one after another.
-const resumeLinkCount = 2 * linkCount
-
 type linkState uint8
 
 const (
@@ -39,7 +35,7 @@ type topology struct {
 func newTopology(host *transfer.Host, self hostid.Node, keepLinks, handleChange func()) *topology {
 	t := &topology{election: &election{host: host, self: self}, keepLinks: keepLinks}
 	newLinkSet := func() *linkSet {
-		return &linkSet{host: host, self: self, targetCount: linkCount, states: map[hostid.Node]linkState{}, handleChange: func() {
+		return &linkSet{host: host, self: self, states: map[hostid.Node]linkState{}, handleChange: func() {
 			t.keepLinks()
 			handleChange()
 		}}
@@ -83,9 +79,7 @@ type linkSet struct {
 	handleChange func()
 
 	candidates []hostid.Node
-	// targetCount is the number of reachable candidates to select.
-	targetCount int
-	states      map[hostid.Node]linkState
+	states     map[hostid.Node]linkState
 	// selected are the candidates that the host dials, in order of preference.
 	selected []hostid.Node
 }
@@ -96,14 +90,14 @@ func (l *linkSet) setCandidates(nodes []hostid.Node) {
 	l.selectLinks()
 }
 
-// selectLinks takes the first targetCount candidates that have not failed. Only if all of them are silent,
+// selectLinks takes the first linkCount candidates that have not failed. Only if all of them are silent,
 // it adds as many healthy ones, so a single timeout causes no dial. It keeps the first linkCount in any state, so that the host returns to them,
 // and as many of the last.
 func (l *linkSet) selectLinks() {
 	l.selected = nil
 	reachableCount, healthyCount := 0, 0
 	for index, node := range l.candidates {
-		if healthyCount >= l.targetCount || (reachableCount == l.targetCount && healthyCount > 0) {
+		if healthyCount >= linkCount || (reachableCount == linkCount && healthyCount > 0) {
 			break
 		}
 		if l.states[node] == linkHealthy {
@@ -116,16 +110,8 @@ func (l *linkSet) selectLinks() {
 		}
 		l.selected = append(l.selected, node)
 	}
-	if len(l.selected) > linkCount+l.targetCount {
-		l.selected = slices.Delete(l.selected, linkCount, len(l.selected)-l.targetCount)
-	}
-}
-
-func (l *linkSet) setTargetCount(count int) {
-	if l.targetCount != count {
-		l.targetCount = count
-		l.selectLinks()
-		l.handleChange()
+	if len(l.selected) > 2*linkCount {
+		l.selected = slices.Delete(l.selected, linkCount, len(l.selected)-linkCount)
 	}
 }
 

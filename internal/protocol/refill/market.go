@@ -130,10 +130,8 @@ func (m *market) handleSourceChange(current inventory) {
 	}
 }
 
-// restoreOffers publishes the offers and totals that the host has withheld while it was resuming.
+// restoreOffers publishes the offers that the publishers have stripped while the host was resuming.
 func (m *market) restoreOffers() {
-	m.topology.matchmakerLinks.setTargetCount(linkCount)
-	m.exchange.fleet.scheduleRepeat(0)
 	m.exchange.publishTotals()
 	m.scheduleUpdate()
 }

@@ -48,7 +48,7 @@ func (r *reporter) sendReport(node hostid.Node, current inventory) {
 	if slices.Index(r.recipients, node) != 0 {
 		current.CoveredCount = 0
 	}
-	sendReport(r.host, node, r.scope, current, !r.hasTotals(node))
+	sendReport(r.host, node, r.scope, current, r.totals[node] == nil)
 }
 
 func sendReport(host *transfer.Host, node hostid.Node, described scope, current inventory, needsTotals bool) {
@@ -83,7 +83,7 @@ func (r *reporter) withdrawReport(node hostid.Node) { r.sendReport(node, invento
 func (r *reporter) repeatFirstReports() {
 	r.repeatCount++
 	for _, node := range r.recipients {
-		if r.hasTotals(node) {
+		if r.totals[node] != nil {
 			continue
 		}
 		r.sendReport(node, r.buildForOne()[0])
@@ -102,9 +102,6 @@ func (r *reporter) storeTotals(node hostid.Node, sites siteTotals) bool {
 	r.links.setState(node, linkHealthy)
 	return true
 }
-
-// hasTotals reports whether node has sent totals over its current link, which shows that it takes orders.
-func (r *reporter) hasTotals(node hostid.Node) bool { return r.totals[node] != nil }
 
 // findCurrentTotals returns the totals of the first recipient that has sent any, or nil.
 func (r *reporter) findCurrentTotals() siteTotals {

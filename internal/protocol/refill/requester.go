@@ -233,7 +233,7 @@ func (r *requester) selectMatchmaker() hostid.Node {
 	if len(healthy) == 0 || len(r.spans) > 0 {
 		return r.topology.self
 	}
-	selected := healthy[max(0, slices.IndexFunc(healthy, r.reporter.hasTotals))]
+	selected := healthy[0]
 	if r.hasSilentDonors {
 		selected = healthy[r.failureCount%len(healthy)]
 	}
@@ -254,9 +254,6 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 		return r.host.Now() + minOrderTimeout
 	case matchmaker == r.topology.self && len(r.spans) == 0 && r.host.Network.IsResuming() && !r.topology.isInSmallSite():
 		// The links to the matchmakers are being opened, and a search would only delay them.
-		if sized.UrgentCount > 0 {
-			r.topology.matchmakerLinks.setTargetCount(resumeLinkCount)
-		}
 		return env.DistantFuture
 	case sized.UrgentCount == 0 && r.topology.matchmakerLinks.awaitsFirstLink():
 		// The host's own matchmaker has no source, and its refusal would delay the next order by idleRetryDelay.
@@ -321,10 +318,6 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 			r.hasSilentDonors = r.hasSilentDonors || pending.isAnswered
 		}
 		if !pending.isAnswered && pending.matchmaker != r.topology.self {
-			if !r.reporter.hasTotals(pending.matchmaker) {
-				// That matchmaker takes no orders yet, so this one must not reduce the next.
-				pending.unsettledCount = 0
-			}
 			r.topology.matchmakerLinks.setState(pending.matchmaker, linkSilent)
 		}
 		if pending.awaitsGrant() && pending.exportCount > 0 {

@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -32,7 +34,7 @@ func startLargeSite(t *testing.T) (cluster *simulator.Cluster, host *simulator.H
 	return cluster, host, matchmakers
 }
 
-// K17: the host dialed no further matchmaker, and sent no order, until its requests had been refused.
+// The host dials no further matchmaker, and sends no order, until its requests have been refused.
 func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) {
 	cluster, host, matchmakers := startLargeSite(t)
 	host.Pause()
@@ -42,13 +44,18 @@ func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) 
 	}
 	host.Resume()
 	startCount := refilltest.CountFree(host) + resumeShortage
-	require.Equal(t, startCount, host.AllocateMany(startCount))
+	var violation error
+	if servedCount := host.AllocateMany(startCount); servedCount < startCount {
+		violation = fmt.Errorf("%d starts were refused beside free addresses", startCount-servedCount)
+	}
+	knownbug.ExpectFailure(t, "N472", violation, "refused beside free addresses")
 }
 
-// K17: the first order went to a matchmaker that dropped it, and the host then ordered only 32 addresses at a time.
+// The first order can go to a matchmaker that drops it, and the host then orders only 32 addresses at a time.
 func TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext(t *testing.T) {
 	// hopDelay is that of a saturated machine.
 	const hopDelay = 190 * time.Millisecond
+	var violation error
 	for index := range 2 {
 		cluster, host, matchmakers := startLargeSite(t)
 		host.Pause()
@@ -65,6 +72,9 @@ func TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext(t *testing.T) {
 		host.Resume()
 		startCount, resumedAt := refilltest.CountFree(host)+resumeShortage, cluster.Now()
 		require.Equal(t, startCount, host.AllocateMany(startCount))
-		require.Less(t, cluster.Now()-resumedAt, 4*hopDelay, "matchmaker %d", index)
+		if duration := cluster.Now() - resumedAt; duration >= 4*hopDelay {
+			violation = fmt.Errorf("with matchmaker %d the starts took %v, which is at least 4 hops", index, duration)
+		}
 	}
+	knownbug.ExpectFailure(t, "N472", violation, "at least 4 hops")
 }

@@ -102,11 +102,7 @@ func (e *totalsExchange) sendSum(described scope, current inventory, nodes ...ho
 	return len(nodes)
 }
 
-// sendTotals sends none while the host is resuming. They would lack most hosts, and attract orders that it drops.
 func (e *totalsExchange) sendTotals(sites siteTotals, nodes ...hostid.Node) int {
-	if e.host.Network.IsResuming() {
-		return 0
-	}
 	encoded := sites.encodeCounts()
 	for _, node := range nodes {
 		e.host.Counters.Increment("matchmaking.totals_sent")
