@@ -132,7 +132,8 @@ func (m *Membership) handleAnswerBatch(from hostid.Node, batch *answerBatch, nee
 	if r := d.coordinator.round; r != nil && r.proposer.Ballot() == batch.Wave.Ballot {
 		return m.countAnswers(batch.Answers)
 	}
-	if w := d.responder.waves[batch.Wave]; w != nil && w.parent != m.self.Node {
+	// A host that restarts may join a wave again as its own descendant. The expiry ends that cycle of parents.
+	if w := d.responder.waves[batch.Wave]; w != nil && w.parent != m.self.Node && m.environment.Now() < w.expiry {
 		w.addAnswers(needsRing, batch.Answers...)
 		if batch.IsComplete {
 			delete(w.awaited, from)

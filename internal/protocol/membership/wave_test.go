@@ -53,6 +53,40 @@ func TestSecondWaveReplacesTheAnswersThatARelayHasLost(t *testing.T) {
 	require.Len(t, getEpoch(coordinator).ListActiveNodes(), waveSiteSize)
 }
 
+// A coordinator that has restarted does not know its wave, and joins it as the child of a descendant (N469).
+func TestRelayingEndsWhenTheParentsOfAWaveFormACycle(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{MaxVoterCount: 3}, 6)
+	coordinator := listVoters(cluster, sites[0][0])[0]
+	var delayedPoll *simulator.Message
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "poll" {
+			message.Deliver()
+		} else if message.To != coordinator {
+			delayedPoll = message
+		}
+	}
+	coordinator.RunOnLoop("request", coordinator.Node.Membership.RequestRound)
+	require.True(t, cluster.RunUntil(10*time.Second, func() bool { return delayedPoll != nil }))
+	coordinator.Crash()
+	coordinator.Start()
+	cluster.RunFor(10 * time.Second)
+
+	batchCount := 0
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type == "answerBatch" {
+			batchCount++
+		}
+		message.Deliver()
+	}
+	delayedPoll.Deliver()
+	cluster.RunFor(61 * time.Second)
+	require.NotZero(t, batchCount, "the delayed poll started no wave")
+	batchCount = 0
+	cluster.RunFor(time.Minute)
+	require.Zero(t, batchCount, "hosts relay batches after waveRetention")
+}
+
 func TestMassFailureCausesNoFloodOfMembership(t *testing.T) {
 	cluster, site, _ := startLargeSite(t)
 	for index, host := range site[10:50] {
