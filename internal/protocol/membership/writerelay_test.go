@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -77,4 +79,32 @@ func TestRequestsForRoundsShareThemInALargeSite(t *testing.T) {
 		cluster.RunFor(10 * time.Millisecond)
 	}
 	require.InDelta(t, 5, getEpoch(requester).Number-number, 1)
+}
+
+// A relay in another site adds a round trip to a voter's exports.
+func TestVoterRelaysItsOwnExportsAgainAfterLostRequests(t *testing.T) {
+	for _, duration := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(duration.String(), func(t *testing.T) {
+			cluster, sites := startSettledSites(t, 1, 1, 1)
+			donor, recipient := sites[1][0], sites[0][0]
+			measureExport(t, donor, recipient)
+			expectedLatency, isDropping := measureExport(t, donor, recipient), true
+			cluster.InterceptMessage = func(message *simulator.Message) {
+				if !isDropping || message.Kind != messaging.KindWriteRequest {
+					message.Deliver()
+				}
+			}
+			call := recipient.Claim(donor.Node.Allocator.CopySpace().Ready.Maximum())
+			cluster.RunFor(duration)
+			isDropping = false
+			require.NoError(t, call.Wait().Err)
+			require.Positive(t, countEvents(cluster, "export_relayed_again"))
+			cluster.RunFor(10 * time.Second)
+			var violation error
+			if latency := measureExport(t, donor, recipient); latency >= expectedLatency+20*time.Millisecond {
+				violation = fmt.Errorf("an export takes %s, but took %s before the lost requests", latency, expectedLatency)
+			}
+			knownbug.ExpectFailure(t, "N471", violation, "before the lost requests")
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -104,6 +105,46 @@ func TestAddressesJustReleasedInAnotherSpokeAreFoundByTheFirstFlood(t *testing.T
 	floodCount := recipient.Counters["refill.queries_flooded"]
 	require.Equal(t, 3, recipient.AllocateMany(3))
 	require.Less(t, recipient.Counters["refill.queries_flooded"]-floodCount, uint64(3))
+}
+
+// The donor's voters are in three sites, so each export needs two round trips unless the donor is its own relay.
+// The test searches for a failing seed, so it survives a change of timing.
+func TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 100
+	var violation error
+	for seed := uint64(0); seed < maxSeedCount && violation == nil; seed++ {
+		cluster := simulator.NewForTest(t, simulator.Options{
+			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: 40 * time.Millisecond,
+		})
+		hubHosts, recipient, donor := cluster.AddHosts("a", 1), cluster.AddHost("b"), cluster.AddHost("c")
+		cluster.Bootstrap()
+		cluster.RunFor(10 * time.Second)
+		hubHosts = append(hubHosts, cluster.AddHosts("a", 2)...)
+		cluster.RunFor(time.Minute)
+		fillEvenly(t, cluster)
+		cluster.RunFor(time.Minute)
+
+		released, _ := donor.Node.Allocator.LookupID(donor.ListContainers()[0])
+		releaseContainers(donor, 1)
+		dropMessages(cluster, func(message *simulator.Message) bool { return message.Kind == messaging.KindWriteRequest })
+		claim := hubHosts[0].Claim(released.Offset)
+		cluster.RunFor(150 * time.Millisecond)
+		cluster.InterceptMessage = nil
+		require.NoError(t, claim.Wait().Err)
+
+		for _, host := range hubHosts {
+			releaseContainers(host, 16)
+		}
+		releaseContainers(donor, 24)
+		cluster.RunFor(time.Minute)
+		unusedCount := cluster.CountUnusedAddresses()
+		if refusedCount := unusedCount - recipient.AllocateMany(unusedCount); refusedCount > 0 {
+			require.NoError(t, recipient.AllocateNext().Wait().Err, "a retry must succeed")
+			violation = fmt.Errorf("seed %d: %d starts were refused beside free addresses", seed, refusedCount)
+		}
+	}
+	knownbug.ExpectFailure(t, "N471", violation, "refused beside free addresses")
 }
 
 // Site b orders /30s. After it has got the only ones, late copies of the reports of site a offer them again.
