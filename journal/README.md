@@ -142,6 +142,7 @@ Each file records one design decision: the problem, the options with their figur
 - [New-user trial](new-user-trial.md)
 - [Review of the protocol changes since cc51cfe](protocol-review.md)
 - [Review of the changed tests](review-of-changed-tests.md)
+- [The release check of cluster version 5](release-check.md)
 
 ## Figures of earlier releases
 
