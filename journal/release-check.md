@@ -12,13 +12,21 @@
 | 90426597 | An idle cluster sent frames forever | Fixed: [N469](bugs/n469-answers-circulate-in-a-wave.md) |
 | 90119650 | A free address arrived too late | Open: [N471](bugs/n471-exports-keep-a-remote-relay.md) |
 
-**Wrong guess.** We suspected the newest changes, to joins and to queries, in all three cases.
+After those fixes, 100,000 schedules from seed 91000001, on fa2c53ba, had no safety violation and two more of liveness:
+
+| Seed | Violation | Result |
+|---|---|---|
+| 91043876 | A pool's addresses kept moving after a closure | Open: [N473](bugs/n473-matchmakers-of-two-domains-share-a-group.md) |
+| 91020796 | A free address arrived too late | Open: [N474](bugs/n474-refusal-delays-the-last-resort.md) |
+
+**Wrong guess.** We suspected the newest changes in every case. At about one violation of liveness in 100,000 schedules, each with another cause, more such bugs surely remain.
 
 ## Other checks
 
 | Check | Result |
 |---|---|
 | [Independent histories](promise-check.md), with upgrades from 4c224661 | No duplicate or loss; N463, N464 and N468 found and fixed |
+| The same on fa2c53ba: 7 clusters, on saturated processors | No duplicate or loss. One start was refused 0.2 s before the last free address arrived, one `check` was refused beside four others, and one cluster met N218. |
 | [An installation from the README](new-user-trial.md), in two routed sites | Every feature that it tried worked; several messages were corrected |
 | The 179 scripts of earlier bugs, on e77de38a | 160 passed, against 159 on 4c224661. The only new failure is K25's script, which does not compile without version vectors. Without its lines about them, it passes. |
 | The four scripts for small sites and long round trips, on e77de38a | All passed |
