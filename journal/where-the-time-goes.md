@@ -10,7 +10,7 @@
 
 ## The table
 
-One run of `zones` on the release's commit, 40fa8bac, at full size, on 140 virtual machines of 8 cores. They lost 11% of their time to steal, the worst 60%. Their traffic passes through tunnels, and their speeds differ by up to a factor of 2. There was no duplicate and no loss among 1.34 million addresses.
+One run of `zones` on 40fa8bac, [shortly before the release](release-check.md), at full size, on 140 virtual machines of 8 cores. They lost 11% of their time to steal, the worst 60%. Their traffic passes through tunnels, and their speeds differ by up to a factor of 2. There was no duplicate and no loss among 1.34 million addresses.
 
 The limits use two probes of the same run, at their medians: a bare fdatasync took **0.70 ms** (p99 29 ms), and a bare round trip **2.4 ms** (p99 45 ms). The load is open-loop, so a phase with a schedule cannot end before it. *CPU* is the daemons' measured time, spread over all cores. For phases, the shares are of all processors of the first 90% of the machines; *other* is the kernel and the tunnels, *disk* is the share of the time in which some task waited for one, and the traffic is one machine's. For starts, the shares divide the mean time of the fastest 90%.
 
