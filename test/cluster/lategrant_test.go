@@ -57,7 +57,7 @@ func TestGrantAfterARestartOfItsClaimantWaitsForTheRepeatedRequest(t *testing.T)
 
 func TestHostWithAnUnansweredClaimRollsBackAtVersion4(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	host, owner := f.FindHost("a1"), f.FindHost("a2")
 	f.upgradeHost(host)
 	address := listOwnedRanges(t, host, owner)[0].Last.Prev()

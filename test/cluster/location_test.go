@@ -35,7 +35,7 @@ func (f *fixture) moveState(host *cluster.Host, path string, adoptArguments ...s
 
 func TestEitherReleaseStartsAfterTheOtherHasMovedTheState(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	host := f.FindHost("a3")
 	f.startContainers(host, 3)
 	for _, isReboot := range []bool{false, true} {
@@ -64,7 +64,7 @@ func TestEitherReleaseStartsAfterTheOtherHasMovedTheState(t *testing.T) {
 
 func TestIsolatedHostStaysConfirmedThroughAnUpgradeAndARollback(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	host := f.FindHost("a3")
 	f.isolateHosts("a3")
 	for _, selectRelease := range []func(){host.Upgrade, host.RollBack, host.Upgrade} {
@@ -77,7 +77,7 @@ func TestIsolatedHostStaysConfirmedThroughAnUpgradeAndARollback(t *testing.T) {
 
 func TestBootWaitsForTheDiskAcrossAnUpgradeAndARollback(t *testing.T) {
 	t.Parallel()
-	disk, f := loopdisk.Mount(t), startReleasedCluster(t, 3)
+	disk, f := loopdisk.Mount(t), startFourthReleaseCluster(t, 3)
 	host := f.addHost("a4")
 	require.NoError(t, os.MkdirAll(host.DataDirectory, 0o700))
 	mountDisk := func() { require.NoError(t, unix.Mount(disk.MountPoint, host.DataDirectory, "", unix.MS_BIND, "")) }

@@ -152,7 +152,7 @@ func (f *fixture) forceSnapshot(host *cluster.Host, releasedID string) {
 
 func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
 	f.releaseContainers(f.FindHost("a1"))
 	inheritancePath := f.startIsolatedWithInheritance(host, address)
@@ -173,7 +173,7 @@ func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *
 
 func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
 	f.releaseContainers(f.FindHost("a1"))
 	f.startIsolatedWithInheritance(host, address)
@@ -192,7 +192,7 @@ func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
 // The isolated host lacks the added block, so its log cannot record the allocation before the rollback.
 func TestInheritedAllocationOfAnAddedBlockSurvivesARollback(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3)
+	f := startFourthReleaseCluster(t, 3)
 	f.mustRun(f.FindHost("a1"), "block", "add", "10.200.0.0/24", "--allow-routed")
 	host := f.addHost("a4")
 	f.startIsolatedWithInheritance(host, netip.MustParseAddr("10.200.0.5"))

@@ -175,7 +175,7 @@ func TestRecoverClosesASiteThatTheReleasedDaemonsHaveFrozen(t *testing.T) {
 	f := startClusterOfRelease(t, prerequisite.SecondRelease, 3, 3)
 	operator, survivor, inventory := f.FindHost("a1"), f.FindHost("b1"), newMachineInventory(t, f.Hosts())
 	f.startContainers(survivor, 5)
-	f.restartWithRelease(prerequisite.LatestRelease, f.FindHost("a3"))
+	f.restartWithRelease(prerequisite.FourthRelease, f.FindHost("a3"))
 	f.restartWithRelease(prerequisite.SecondRelease)
 	for _, name := range []string{"b2", "b3"} {
 		require.NoError(t, f.FindHost(name).Kill())

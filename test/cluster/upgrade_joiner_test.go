@@ -9,7 +9,7 @@ import (
 // An upgraded host founds a second domain for site b, whose old daemons then regain their quorum.
 func TestOldDaemonsExchangeSpaceWithASecondDomainOfTheirSite(t *testing.T) {
 	t.Parallel()
-	f := startReleasedCluster(t, 3, 3)
+	f := startFourthReleaseCluster(t, 3, 3)
 	stopped := f.Hosts()[4:]
 	f.upgradeHost(f.FindHost("a1"))
 	for _, host := range stopped {

@@ -16,7 +16,7 @@ func TestUpgradedHostsGetTheLastPinnedAddressesOfAnOldHost(t *testing.T) {
 	for _, siteSizes := range [][]int{{12}, {2, 2, 2}, {4, 4}} {
 		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
 			t.Parallel()
-			requireLastPinnedAddressesUsable(t, startReleasedCluster(t, siteSizes...))
+			requireLastPinnedAddressesUsable(t, startFourthReleaseCluster(t, siteSizes...))
 		})
 	}
 }

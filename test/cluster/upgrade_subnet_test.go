@@ -19,7 +19,7 @@ func TestMixedVersionsGrantASubnetToEachOther(t *testing.T) {
 	for name, recipientName := range map[string]string{"to an upgraded host": "a1", "to an old host": "a2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startReleasedCluster(t, 3, 2)
+			f := startFourthReleaseCluster(t, 3, 2)
 			recipient := f.FindHost(recipientName)
 			_, err := recipient.RunCommand(f.newContext(), "block", "add", subnet)
 			require.NoError(t, err)

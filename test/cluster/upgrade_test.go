@@ -29,6 +29,10 @@ func startReleasedCluster(t *testing.T, siteSizes ...int) *fixture {
 	return startClusterOfRelease(t, prerequisite.LatestRelease, siteSizes...)
 }
 
+func startFourthReleaseCluster(t *testing.T, siteSizes ...int) *fixture {
+	return startClusterOfRelease(t, prerequisite.FourthRelease, siteSizes...)
+}
+
 // restartWithRelease restarts hosts, which upgradeHost has not upgraded, with the executable of commit.
 func (f *fixture) restartWithRelease(commit string, hosts ...*cluster.Host) {
 	require.NoError(f.t, os.Remove(f.oldRingletPath))
@@ -53,6 +57,7 @@ func startUnraisedCluster(t *testing.T, commit string, siteSizes ...int) *fixtur
 		// Only the second release links to daemons of the first.
 		f.restartWithRelease(prerequisite.SecondRelease, f.Hosts()...)
 	}
+	f.restartWithRelease(prerequisite.FourthRelease, f.Hosts()...)
 	f.restartWithRelease(prerequisite.LatestRelease, f.Hosts()...)
 	return f
 }
@@ -80,6 +85,8 @@ func TestMixedVersionsGrantSpaceToEachOther(t *testing.T) {
 	}{
 		{"to an upgraded host", "a1", startReleasedCluster},
 		{"to an old host", "a2", startReleasedCluster},
+		{"to an upgraded host at cluster version 4", "a1", startFourthReleaseCluster},
+		{"to an old host at cluster version 4", "a2", startFourthReleaseCluster},
 		{"to an upgraded host at cluster version 1", "a1", startReleasedClusterAtVersion1},
 		{"to an old host at cluster version 1", "a2", startReleasedClusterAtVersion1},
 		{"to an upgraded host at cluster version 3", "a1", startReleasedClusterAtVersion3},
@@ -135,7 +142,7 @@ func TestRaisedClusterVersionRefusesAnOlderDaemon(t *testing.T) {
 	f.startContainers(outdated, 10)
 
 	f.upgradeHost(outdated)
-	f.waitForOutput(outdated, "The cluster version is 5.", "cluster-version")
+	f.waitForOutput(outdated, "The cluster version is 6.", "cluster-version")
 	f.startContainers(outdated, usableAddressCount-10)
 }
 
@@ -159,15 +166,18 @@ func TestDaemonOfTheThirdReleaseIsRefused(t *testing.T) {
 	f.requireAllocationsKept(upgraded)
 }
 
-func TestFleetAtVersion4RollsBack(t *testing.T) {
+func TestFleetRollsBackBeforeTheRaise(t *testing.T) {
 	t.Parallel()
-	for name, startCluster := range map[string]func(*testing.T, ...int) *fixture{
-		"founded at version 4":    startReleasedCluster,
-		"migrated from version 1": startReleasedClusterAtVersion1,
+	for name, testCase := range map[string]struct {
+		startCluster    func(*testing.T, ...int) *fixture
+		expectedVersion string
+	}{
+		"founded at version 5":    {startReleasedCluster, "5"},
+		"migrated from version 1": {startReleasedClusterAtVersion1, "4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startCluster(t, 3, 2)
+			f := testCase.startCluster(t, 3, 2)
 			for _, host := range f.Hosts() {
 				f.upgradeHost(host)
 				f.startContainers(host, 5)
@@ -176,7 +186,7 @@ func TestFleetAtVersion4RollsBack(t *testing.T) {
 				host.RollBack()
 				f.requireAllocationsKept(f.startServing(host))
 			}
-			f.waitForOutput(f.FindHost("b1"), "The cluster version is 4.", "cluster-version")
+			f.waitForOutput(f.FindHost("b1"), "The cluster version is "+testCase.expectedVersion+".", "cluster-version")
 			f.requireWholeBlockUsable(f.FindHost("b1"))
 		})
 	}

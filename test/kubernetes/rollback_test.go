@@ -14,7 +14,7 @@ import (
 func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 	const invalidSetting = "settings.reuse-delay=60"
 	c := startCluster(t)
-	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractReleasedSource(t, c.sharedDirectory), oldVersion)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.FourthRelease), oldVersion)
 	getOnlyPod := func() string {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")

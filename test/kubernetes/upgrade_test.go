@@ -19,7 +19,7 @@ const haltObservationTime = 20 * time.Second
 
 func TestChartUpgradesTheReleasedChart(t *testing.T) {
 	c := startCluster(t)
-	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractReleasedSource(t, c.sharedDirectory), oldVersion)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.FourthRelease), oldVersion)
 	var stopLoad func()
 	c.runSteps([]step{
 		{"install the released chart", func() {

@@ -20,14 +20,16 @@ const (
 	Version3
 	// Version4 is the fourth release, commit 4c224661.
 	Version4
-	// Version5 is the current release.
+	// Version5 is the fifth release, commit 6a547762.
 	Version5
+	// Version6 is the current release.
+	Version6
 
 	// MinPeerVersion is the lowest version of a running cluster, so every peer's daemon must
 	// support it. Lower versions occur only in a stored state, until its node starts.
 	MinPeerVersion = Version4
 	// MaxVersion is the highest cluster version that this daemon supports.
-	MaxVersion = Version5
+	MaxVersion = Version6
 )
 
 // Feature is a format or a rule that an older daemon would misread. Its value is the

@@ -17,8 +17,10 @@ const (
 	FirstRelease  = "4aa8a3e"
 	SecondRelease = "cc51cfe"
 	ThirdRelease  = "a80d4a5"
+	// FourthRelease founds clusters at cluster version 4, and is the last that links to daemons of ThirdRelease.
+	FourthRelease = "4c224661"
 	// LatestRelease is the one from which a fleet upgrades host by host.
-	LatestRelease = "4c224661"
+	LatestRelease = "6a547762"
 )
 
 var buildMutex sync.Mutex
@@ -37,17 +39,13 @@ func BuildExecutable(t testing.TB, parentDirectory, commit string) string {
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	output, err := exec.Command("env", "GOFLAGS=", "go", "build", "-C", extractSource(t, parentDirectory, commit), "-trimpath", "./cmd/ringlet").CombinedOutput()
+	output, err := exec.Command("env", "GOFLAGS=", "go", "build", "-C", ExtractSource(t, parentDirectory, commit), "-trimpath", "./cmd/ringlet").CombinedOutput()
 	require.NoError(t, err, "build commit %s: %s", commit, output)
 	return path
 }
 
-// ExtractReleasedSource returns a directory in parentDirectory with the source of LatestRelease.
-func ExtractReleasedSource(t testing.TB, parentDirectory string) string {
-	return extractSource(t, parentDirectory, LatestRelease)
-}
-
-func extractSource(t testing.TB, parentDirectory, commit string) string {
+// ExtractSource returns a directory in parentDirectory with the source of commit.
+func ExtractSource(t testing.TB, parentDirectory, commit string) string {
 	if err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
 		ReportMissing(t, "needs git, and commit %s in the history: %v", commit, err)
 	}

@@ -21,7 +21,7 @@ const (
 // only the hub. It returns the site of each founder, or nil.
 func (r *run) drawDepots() (founderSites []string) {
 	random := rand.New(rand.NewPCG(r.options.Seed, 2))
-	if r.options.FoundingVersion != replica.MaxVersion || random.IntN(depotPeriod) > 0 {
+	if !r.options.FoundingVersion.Supports(replica.FeatureMatchmakerHierarchy) || random.IntN(depotPeriod) > 0 {
 		return nil
 	}
 	r.sites = []string{"a", "b", "c"}

@@ -81,6 +81,9 @@ func drawProfile(seed uint64) profile {
 			p.actions = append(p.actions, slices.Repeat([]action{candidate}, candidate.weight*(1+len(p.actions)/64))...)
 		}
 	}
+	if p.options.FoundingVersion == replica.Version5 {
+		p.options.FoundingVersion = drawChoice(random, replica.Version5, replica.Version6, replica.Version6)
+	}
 	p.drawQuorumActions()
 	return p
 }

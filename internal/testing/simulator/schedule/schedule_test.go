@@ -23,7 +23,7 @@ var rarePaths = []string{
 	"command.refused_no_quorum", "command.refused_plan_unconfirmed", "command.refused_upgrade_unconfirmed",
 	"ownership.writes_split_by_generation_cap",
 	"refill.rebalancing_orders_sent", "ownership.exports_to_suspended_hosts", "claims.redirected", "refill.drains_failed",
-	"schedule.state_migrated", "schedule.version_4_to_4", "schedule.version_4_to_5", "schedule.version_5_to_5",
+	"schedule.state_migrated", "schedule.version_4_to_4", "schedule.version_4_to_6", "schedule.version_5_to_5", "schedule.version_5_to_6", "schedule.version_6_to_6",
 	"refill.fragments_returned", "refill.requests_timed_out", "refill.requests_refused", "refill.queries_flooded",
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
 	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_livenessRequest",
