@@ -65,12 +65,6 @@ func (c *Client) HasUpdatedHalfOfNodes(ctx context.Context, daemonSetName string
 		2*status.UpdatedNumberScheduled >= status.DesiredNumberScheduled, err
 }
 
-// IsDaemonSetRemoved is for the pods of a DaemonSet, whose ServiceAccount Helm removes together with it.
-func (c *Client) IsDaemonSetRemoved(ctx context.Context, name string) bool {
-	_, err := c.getDaemonSet(ctx, name)
-	return apierrors.IsNotFound(err) || IsNotPermitted(err)
-}
-
 func (c *Client) getDaemonSet(ctx context.Context, name string) (appsv1.DaemonSet, error) {
 	request := c.core.Get().AbsPath("/apis/apps/v1").Namespace(c.namespace).Resource("daemonsets").Name(name)
 	return sendRequest[appsv1.DaemonSet](ctx, c, request)

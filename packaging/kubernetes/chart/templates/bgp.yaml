@@ -70,16 +70,13 @@ spec:
         - {name: password, secret: {secretName: {{ quote . }}, defaultMode: 256}}
         {{- end }}
 ---
-apiVersion: v1
-kind: ServiceAccount
-metadata: {name: ringlet-bgp, namespace: {{ .Release.Namespace }}}
+{{ include "ringlet.retainedAccount" (dict "name" "ringlet-bgp" "namespace" .Release.Namespace) }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: ringlet-bgp-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
-  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet-bgp], verbs: [get]}
 ---
 {{ include "ringlet.binding" (dict "kind" "ClusterRole" "account" "ringlet-bgp" "namespace" .Release.Namespace) }}
 {{- end }}

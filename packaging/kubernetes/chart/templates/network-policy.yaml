@@ -86,9 +86,7 @@ spec:
         - {name: tools, emptyDir: {}}
         - {name: xtables-lock, hostPath: {path: /run/xtables.lock, type: FileOrCreate}}
 ---
-apiVersion: v1
-kind: ServiceAccount
-metadata: {name: ringlet-network-policy, namespace: {{ .Release.Namespace }}}
+{{ include "ringlet.retainedAccount" (dict "name" "ringlet-network-policy" "namespace" .Release.Namespace) }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
@@ -97,7 +95,6 @@ rules:
   - {apiGroups: [""], resources: [namespaces, nodes, pods, services], verbs: [get, list, watch]}
   - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [get, list, watch]}
   - {apiGroups: [networking.k8s.io], resources: [networkpolicies], verbs: [get, list, watch]}
-  - {apiGroups: [apps], resources: [daemonsets], resourceNames: [ringlet-network-policy], verbs: [get]}
 ---
 {{ include "ringlet.binding" (dict "kind" "ClusterRole" "account" "ringlet-network-policy" "namespace" .Release.Namespace) }}
 {{- end }}
