@@ -124,7 +124,7 @@ func (a *Allocator) createAllocation(request Request, offset block.Offset) *Allo
 	if request.Pool != block.DefaultPool {
 		a.recordPool(allocation, request.Pool)
 	}
-	a.recordEvent(allocation, Allocated)
+	allocation.isUnreported = true
 	a.createdCount++
 	a.getPool(request.Pool).createdCount++
 	a.quarantined.RequestScanIfNeeded()
@@ -143,9 +143,10 @@ func (a *Allocator) InheritAllocation(inherited Allocation) {
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], inherited.ID, inherited.Offset))
 	allocation := a.applyAssign(inherited.ID, inherited.Offset)
 	allocation.Attributes, allocation.Boot = inherited.Attributes, inherited.Boot
+	allocation.Identity = a.selectIdentity(allocation)
 	a.logAttributes(allocation)
 	allocation.Sequence = a.lastSequence
-	a.recordEvent(allocation, Allocated)
+	a.recordEvent(allocation, Held)
 }
 
 // applyAssign makes id the holder of offset. In a replay, it replaces any previous holder.

@@ -58,6 +58,8 @@ type Allocation struct {
 	RequestedAt time.Duration
 	// IsNew is true only in the result of the call that created the allocation.
 	IsNew bool
+	// isUnreported is true from the creation until ReportAllocation has sent a reply.
+	isUnreported bool
 }
 
 // Allocator holds a host's adopted addresses and its allocations.
@@ -130,6 +132,9 @@ func (a *Allocator) Mode() Mode {
 func (a *Allocator) SetMode(mode Mode) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if a.mode != mode {
+		a.postModeChange()
+	}
 	a.mode = mode
 }
 

@@ -46,7 +46,7 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	attributes.Name = cmp.Or(attributes.Name, existing.Name)
 	attributes.Network = cmp.Or(attributes.Network, existing.Network)
 	attributes.PodUID = cmp.Or(attributes.PodUID, existing.PodUID)
-	attributes.Pool = existing.Pool
+	attributes.Pool, attributes.Identity = existing.Pool, a.selectIdentity(existing)
 	isLaterImport := existing.Kind == container.KindPlain && attributes.Kind.IsImported()
 	if setsKind := allocation.IsNew || isLaterImport; !setsKind || attributes.Kind == 0 {
 		attributes.Kind = existing.Kind

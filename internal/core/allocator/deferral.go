@@ -11,6 +11,7 @@ func (a *Allocator) SetDeferred(spans []block.Span) {
 	defer a.mutex.Unlock()
 	a.hasDeferral = len(spans) > 0
 	a.holds.ReplaceHolds(hold.Deferred, block.NewSet(spans...))
+	a.postModeChange()
 	a.checkWatches()
 }
 

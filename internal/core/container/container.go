@@ -39,4 +39,7 @@ type Attributes struct {
 	PodUID string `cbor:"-"`
 	// Pool is the one that the request has named. It is empty for an address that has become a pool's since.
 	Pool string `cbor:"17,keyasint,omitempty"`
+	// Identity distinguishes the allocation from every other one of its ID and address, also after a restart.
+	// It is 0 while the history is off. A daemon that does not know it can only drop it.
+	Identity uint64 `cbor:"23,keyasint,omitempty"`
 }

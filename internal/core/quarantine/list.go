@@ -126,6 +126,9 @@ type List struct {
 	// unsearched holds the replayed releases that the latest scan has not passed for lack of a search.
 	unsearched block.Set
 
+	// configured holds the offsets whose record has IsConfigured.
+	configured block.Set
+
 	// requestScan is nil while the quarantine is disabled.
 	requestScan func(isUrgent bool)
 	// isRequested and isUrgent describe the calls of requestScan since the latest scan began.
@@ -176,6 +179,7 @@ func (l *List) addRecord(release Release) {
 	}
 	l.order = append(l.order, recordKey{l.lastNumber, offset})
 	l.unreserved.Remove(offset)
+	l.configured.Remove(offset)
 	l.holds.AddHold(hold.Quarantined, offset)
 }
 
@@ -200,6 +204,7 @@ func (l *List) RecordAllocation(offset block.Offset) {
 		l.preserveForSnapshot(offset)
 		delete(l.records, offset)
 		l.unreserved.Remove(offset)
+		l.configured.Remove(offset)
 	}
 }
 
@@ -222,6 +227,9 @@ func (l *List) AwaitsFirstScan() bool { return l.awaitsFirstScan }
 
 // IsConfigured returns the Entry.IsConfigured of offset.
 func (l *List) IsConfigured(offset block.Offset) bool { return l.records[offset].IsConfigured }
+
+// GetConfigured returns the offsets for which IsConfigured is true. The caller must not modify them.
+func (l *List) GetConfigured() *block.Set { return &l.configured }
 
 // FindStartingHolder returns the Entry.ReleasedID of offset, if that container may still configure the address.
 func (l *List) FindStartingHolder(offset block.Offset) (id string, isStarting bool) {

@@ -196,6 +196,11 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 		}
 		quarantined.IsConfigured = isFound || (quarantined.IsConfigured && !isComplete)
 		list.records[key.offset] = quarantined
+		if quarantined.IsConfigured {
+			list.configured.Add(key.offset)
+		} else {
+			list.configured.Remove(key.offset)
+		}
 		if quarantined.number <= list.lastReplayedNumber && ticket.needsSearch(quarantined) {
 			unsearched.Add(key.offset)
 		}
@@ -230,6 +235,7 @@ func (l *List) passRecord(passed record) (sequence uint64) {
 		sequence = l.config.LogPass(passed.Offset)
 	}
 	delete(l.records, passed.Offset)
+	l.configured.Remove(passed.Offset)
 	l.holds.BeginReuseDelay(passed.Offset, l.config.Loop.Now())
 	l.holds.RemoveHold(hold.Quarantined, passed.Offset)
 	if !passed.isUnlocated {

@@ -57,7 +57,8 @@ type Ownership struct {
 	rewriteTask    *env.Task
 	isRewriteDue   bool
 
-	handleTransfer func()
+	handleTransfer    func()
+	transferObservers []func(ring.Records)
 }
 
 // New returns a component that is idle until Start.
@@ -122,6 +123,12 @@ func (o *Ownership) SetReadOnly(isReadOnly bool) {
 // Subscribe registers an observer that runs synchronously after addresses have
 // been adopted or revoked, or a rewrite has become due. It must not call Transfer or Coalesce.
 func (o *Ownership) Subscribe(observer func()) { o.observers = append(o.observers, observer) }
+
+// SubscribeToTransfers registers an observer that receives the records of each grant or export, after
+// the allocator has given their addresses up and before any other component knows them.
+func (o *Ownership) SubscribeToTransfers(observer func(ring.Records)) {
+	o.transferObservers = append(o.transferObservers, observer)
+}
 
 // SetTransferHandler sets the function that runs in the event that has appended a transfer to the log.
 func (o *Ownership) SetTransferHandler(handleTransfer func()) { o.handleTransfer = handleTransfer }

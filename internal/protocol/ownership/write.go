@@ -73,6 +73,9 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 			addressCount += planned.span.Count()
 		}
 	}
+	for _, observer := range o.transferObservers {
+		observer(records)
+	}
 	switch {
 	case len(records) == 0:
 	case isExport:

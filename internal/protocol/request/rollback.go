@@ -77,7 +77,7 @@ func (t *rollbackTable) reportAllocation(id string, allocation allocator.Allocat
 	if allocation.IsNew {
 		entry.createdRevision = max(entry.createdRevision, allocation.FirstRevision)
 	}
-	if send() {
+	if t.local.ReportAllocation(allocation, send) {
 		entry.reportedRevision = max(entry.reportedRevision, allocation.FirstRevision)
 	}
 	if entry.requestCount--; entry.requestCount > 0 {

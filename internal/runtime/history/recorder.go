@@ -244,7 +244,8 @@ func (r *Recorder) loadPreviousState() *timeline.State {
 }
 
 var eventKinds = map[allocator.EventKind]timeline.EventKind{
-	allocator.Allocated: timeline.Allocated, allocator.Named: timeline.Named, allocator.Released: timeline.Released,
+	allocator.Allocated: timeline.Allocated, allocator.Held: timeline.Held,
+	allocator.Named: timeline.Named, allocator.Released: timeline.Released,
 }
 
 func (r *Recorder) takeBatch(minAge time.Duration) (batch *timeline.Batch, hasLaterEvents, hasLostEvents bool) {
