@@ -36,7 +36,7 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 				if hasBroadcast {
 					namespace.Broadcasts = append(namespace.Broadcasts, broadcast)
 				}
-			case !entry.isUnprivileged:
+			case entry.isHostOwned:
 				namespace.PrivateAddresses = append(namespace.PrivateAddresses, address.Addr)
 			}
 		}

@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"errors"
 	"fmt"
 
 	"golang.org/x/sys/unix"
@@ -37,14 +38,21 @@ func OpenHandle(path string, buffer []byte) (*Handle, error) {
 	return handle, nil
 }
 
-// readOwnerInode returns the inode of the user namespace that owns the namespace, or zero if the caller may not see it.
-func (h *Handle) readOwnerInode() uint64 {
-	var status unix.Stat_t
-	if owner, err := unix.IoctlRetInt(h.Descriptor, unix.NS_GET_USERNS); err == nil {
-		_ = unix.Fstat(owner, &status)
-		_ = unix.Close(owner)
+// isHostOwned reports whether the namespace belongs to the caller's user namespace or to one outside it.
+// An unprivileged process can create only those of a nested user namespace.
+func (h *Handle) isHostOwned() (bool, error) {
+	owner, err := unix.IoctlRetInt(h.Descriptor, unix.NS_GET_USERNS)
+	if errors.Is(err, unix.EPERM) {
+		return true, nil
+	} else if err != nil {
+		return false, fmt.Errorf("read the owner of the network namespace %q: %w", h.Path, err)
 	}
-	return status.Ino
+	defer unix.Close(owner)
+	var ownerStatus, ownStatus unix.Stat_t
+	if err := errors.Join(unix.Fstat(owner, &ownerStatus), unix.Stat("/proc/self/ns/user", &ownStatus)); err != nil {
+		return false, fmt.Errorf("identify the owner of the network namespace %q: %w", h.Path, err)
+	}
+	return ownerStatus.Ino == ownStatus.Ino, nil
 }
 
 // Close releases the namespace.

@@ -33,8 +33,8 @@ type indexEntry struct {
 	addresses []interfaceAddress
 	// mayLackAddresses means that the addresses changed during each attempt to read them.
 	mayLackAddresses bool
-	// isUnprivileged means that the namespace belongs to another user namespace than the host's. Any process can create such a one.
-	isUnprivileged bool
+	// isHostOwned means that the kernel has named the host's user namespace as the owner. Any process can create another namespace.
+	isHostOwned bool
 	// hasLostPath means that a thorough scan has found the namespace alive without its Path.
 	hasLostPath bool
 	// isCurrent means that no change of addresses has been announced since they were read.
@@ -90,7 +90,7 @@ func (x *index) rebuildIndex() error {
 	if err != nil {
 		return fmt.Errorf("open a netlink socket: %w", err)
 	}
-	host := &indexEntry{Reference: x.own.Reference, id: noPeerID}
+	host := &indexEntry{Reference: x.own.Reference, id: noPeerID, isHostOwned: true}
 	x.byID, x.byInode = map[peerID]*indexEntry{noPeerID: host}, map[uint64]*indexEntry{inode: host}
 	// Without strict checking, the kernel would ignore IFA_TARGET_NETNSID.
 	x.canReadPeers = unix.SetsockoptInt(socket.Descriptor, unix.SOL_NETLINK, unix.NETLINK_GET_STRICT_CHK, 1) == nil
@@ -155,11 +155,15 @@ func (x *index) addNamespace(handle *Handle) error {
 	} else if !x.canReadPeers {
 		return errOldKernel
 	}
+	isHostOwned, err := handle.isHostOwned()
+	if err != nil {
+		return err
+	}
 	id, err := x.getSocket().assignPeerID(handle.Descriptor)
 	if err = errors.Join(err, x.applyEvents()); err != nil {
 		return fmt.Errorf("assign a peer ID to the network namespace %q, which requires CAP_NET_ADMIN: %w", handle.Path, err)
 	}
-	entry := &indexEntry{Reference: handle.Reference, id: id, hasExisted: true, isUnprivileged: handle.readOwnerInode() != x.own.readOwnerInode()}
+	entry := &indexEntry{Reference: handle.Reference, id: id, hasExisted: true, isHostOwned: isHostOwned}
 	entry.hasLostPath = strings.HasPrefix(entry.Path, heldPathPrefix)
 	if previous := x.byID[id]; previous != nil {
 		isReplaced := previous.hasEnded || (previous.Inode != 0 && !previous.mayEqual(handle.Reference))

@@ -12,7 +12,7 @@ import (
 // A walk of all addresses for each address would take minutes.
 func TestManyAddressesAreClassifiedInLinearTime(t *testing.T) {
 	const addressCount = 1 << 19
-	entry := &indexEntry{Reference: Reference{Inode: 7}}
+	entry := &indexEntry{isHostOwned: true, Reference: Reference{Inode: 7}}
 	for address := netip.MustParseAddr("172.16.0.1"); len(entry.addresses) < addressCount; address = address.Next() {
 		entry.addresses = append(entry.addresses, interfaceAddress{Addr: address, linkIndex: 1})
 	}
@@ -24,7 +24,7 @@ func TestManyAddressesAreClassifiedInLinearTime(t *testing.T) {
 
 func TestRepeatedAddressOfATapIsClassifiedInLinearTime(t *testing.T) {
 	const addressCount = 1 << 16
-	entry := &indexEntry{Reference: Reference{Inode: 7}}
+	entry := &indexEntry{isHostOwned: true, Reference: Reference{Inode: 7}}
 	for range addressCount {
 		entry.addresses = append(entry.addresses, newAddress("10.32.0.99", 1))
 	}

@@ -10,9 +10,9 @@ import (
 // relayedLinkKinds pass their frames to a process or a switch, which the kernel does not name and which may be the host's.
 var relayedLinkKinds = []string{"tun", "openvswitch"}
 
-// mayBeRelayed is false in a namespace that any process can create.
+// mayBeRelayed is false in a namespace that any process may have created.
 func (e *indexEntry) mayBeRelayed(candidate link) bool {
-	return !e.isUnprivileged && slices.Contains(relayedLinkKinds, candidate.kind)
+	return e.isHostOwned && slices.Contains(relayedLinkKinds, candidate.kind)
 }
 
 // isRelayedUplink reports whether key may be relayed, and its namespace has no address over which a VPN could run instead.
@@ -24,10 +24,10 @@ func (t *topology) isRelayedUplink(key linkKey) bool {
 	})
 }
 
-// isTunnelToHost reports whether key is a tunnel to an address of the host. It is false in a namespace that any process can create.
+// isTunnelToHost reports whether key is a tunnel to an address of the host. It is false in a namespace that any process may have created.
 func (t *topology) isTunnelToHost(key linkKey) bool {
 	remote := t.getLinks(key.entry).byIndex[key.index].tunnelRemote
-	return remote.IsValid() && !key.entry.isUnprivileged &&
+	return remote.IsValid() && key.entry.isHostOwned &&
 		slices.ContainsFunc(t.byID[noPeerID].addresses, func(address interfaceAddress) bool { return address.Addr == remote })
 }
 

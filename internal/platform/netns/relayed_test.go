@@ -64,7 +64,7 @@ func TestWhichInterfacesOfAContainerReachTheHost(t *testing.T) {
 		"closed tap without a veth":   {link{}, link{kind: "tun"}, link{}, true},
 		"port of Open vSwitch":        {uplink, link{kind: "openvswitch", flags: unix.IFF_LOWER_UP}, link{}, true},
 	} {
-		entry := &indexEntry{Reference: Reference{Inode: 7}, id: noPeerID, addresses: []interfaceAddress{newAddress("10.32.0.2", 1), newAddress("10.42.0.1", 2)}}
+		entry := &indexEntry{Reference: Reference{Inode: 7}, id: noPeerID, isHostOwned: true, addresses: []interfaceAddress{newAddress("10.32.0.2", 1), newAddress("10.42.0.1", 2)}}
 		test.first.index, test.holder.index, test.port.index, test.port.masterIndex = 1, 2, 3, 2
 		links := newTopology(&index{})
 		links.links[entry] = newLinkTable([]link{test.first, test.holder, test.port})
@@ -152,5 +152,19 @@ func TestScanReportsOneAddressOnATapAndAnInterfaceOfTheHost(t *testing.T) {
 			err = errors.New("the address on tap0 is private")
 		}
 		knownbug.ExpectFailure(t, "N225", err, "the address on tap0 is private")
+	})
+}
+
+// Only the index keeps such a namespace in a scan, so the kernel cannot be asked for its owner.
+func TestScanTrustsNoNamespaceThatItKnowsOnlyByItsPeerID(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, `ip address add 198.51.100.1 dev lo; mkfifo /run/pid
+			unshare --user --map-root-user --net sh -c 'echo $$ >/run/pid; exec sleep 600' >/dev/null 2>&1 &
+			ip netns attach inner $(cat /run/pid); ip netns set inner auto
+			ip -n inner link add tunnel type vxlan id 1 remote 198.51.100.1 dstport 4789; ip -n inner address add 10.32.0.2 dev tunnel`)
+		addOpenTap(t, "inner")
+		runScript(t, "ip -n inner address add 10.32.0.3 dev tap0")
+		scanner.ReadsOnlyPeers = true
+		require.Equal(t, map[string]string{"peer ID 0": "[] [] false"}, describeScan(t, scanner.ReadNamespaces(Request{IsThorough: true})))
 	})
 }

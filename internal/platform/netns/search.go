@@ -111,6 +111,7 @@ func (s *Scanner) visitPath(reference Reference, family uint8, result *searchRes
 		return err
 	}
 	entry, buffer := &indexEntry{Reference: handle.Reference, id: noPeerID}, make([]byte, rtnetlink.DatagramBytes)
+	entry.isHostOwned, _ = handle.isHostOwned() // Linux names the owner from version 4.9.
 	err = handle.useSocket(buffer, func(socket routeSocket) (err error) {
 		entry.addresses, err = socket.listAddresses(family, noPeerID)
 		return err

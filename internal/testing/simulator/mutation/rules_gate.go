@@ -43,7 +43,7 @@ var gateMutations = []Mutation{
 	removeScanRule("scan-trusts-ipv6-announcements", "index.go", "marksAll || family != unix.AF_INET", "marksAll"),
 	removeScanRule("scan-skips-held-namespaces", "scan.go", "if request.SearchHolders != nil {", "if false {"),
 	removeScanRule("scan-skips-bridged-namespaces", "links.go", "joinLinks(current.index, current.masterIndex)", ""),
-	removeScanRule("scan-ignores-relayed-links", "relayed.go", "return !e.isUnprivileged &&", "return false &&"),
+	removeScanRule("scan-ignores-relayed-links", "relayed.go", "return e.isHostOwned &&", "return false &&"),
 	removeTestedRule("release-overtakes-holder-search", Test{"internal/core/allocator", "TestPendingSearch"},
 		Edit{"core/quarantine/scan.go", "ticket.IsSearchPending &&", "false &&"}),
 	removeTestedRule("restart-skips-holder-search", Test{"internal/protocol/refill", "TestReleaseOfAnOwnedAddress"},
