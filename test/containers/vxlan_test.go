@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/testing/prerequisite"
@@ -367,5 +369,53 @@ func TestMemberWithoutATunnelUsesPublishedPortsAndServesContainers(t *testing.T)
 		require.Equal(t, local.address, waitForExchange(t, local.container, voter.namespace, voter.address))
 		local.namespace.Run("iptables", "-t", "nat", "-A", "PREROUTING", "-p", "udp", "-s", voter.address, "-j", "DNAT", "--to", local.containerAddresses[0])
 		require.Equal(t, voter.address, waitForExchange(t, voter.namespace, local.container, local.address))
+	})
+}
+
+// The host's rules see one packet with the header of the first datagram.
+func TestContainerCannotHideAnEncapsulatedPacketInASegmentedSend(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")
+		requireContainerTraffic(t, hosts)
+		member, target, secondAddress := hosts[0], hosts[2], ipv4Racks[1]+"77"
+		target.namespace.Run("ip", "address", "add", secondAddress+"/24", "dev", "uplink")
+		// A wire carries separate datagrams.
+		member.namespace.Run("ip", "link", "set", "uplink", "gso_max_segs", "1")
+		isDelivered := func(sender netnstest.Namespace, address string) bool {
+			receiver := listenUDP(t, target.container, target.containerAddresses[0])
+			source, destination := netip.MustParseAddr(member.containerAddresses[0]), getDestination(receiver, target.containerAddresses[0])
+			decoy := buildVXLANPacket(1, source, destination)
+			control, err := binary.Append(nil, binary.NativeEndian, struct {
+				unix.Cmsghdr
+				SegmentBytes uint16
+			}{unix.Cmsghdr{Len: unix.SizeofCmsghdr + 2, Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(decoy))})
+			require.NoError(t, err)
+			_, _, err = listenUDP(t, sender, address).WriteMsgUDPAddrPort(
+				append(decoy, buildVXLANPacket(82, source, destination)...), control, netip.MustParseAddrPort(address+":6790"))
+			require.NoError(t, err)
+			require.NoError(t, receiver.SetDeadline(time.Now().Add(time.Second)))
+			_, err = receiver.Read(decoy)
+			return err == nil
+		}
+		waitUntil(t, "a member's second datagram arrives", func() bool { return isDelivered(member.namespace, target.address) })
+		assert.False(t, isDelivered(member.container, target.address), "the advertised address")
+		assert.False(t, isDelivered(member.container, secondAddress), "another address of the member")
+
+		t.Log("containers still use the port among themselves, and on other machines")
+		for server, address := range map[netnstest.Namespace]string{
+			target.container: target.containerAddresses[0], createMachine(t, "other", ipv4Racks[1]+"99"): ipv4Racks[1] + "99",
+		} {
+			var receiver *net.UDPConn
+			runInNamespace(t, server, func() (err error) {
+				receiver, err = net.ListenUDP("udp4", &net.UDPAddr{Port: 6790})
+				return err
+			})
+			waitUntil(t, address+" receives a datagram", func() bool {
+				_, _ = listenUDP(t, member.container, address).WriteToUDPAddrPort(make([]byte, 20), getDestination(receiver, address))
+				require.NoError(t, receiver.SetDeadline(time.Now().Add(time.Second)))
+				_, err := receiver.Read(make([]byte, 20))
+				return err == nil
+			})
+		}
 	})
 }

@@ -20,6 +20,8 @@ type Tunnel struct {
 	Blocks            []netip.Prefix
 	// HostAddresses holds, for at most each family, the source to which peers reply through the tunnel.
 	HostAddresses []netip.Addr
+	// LocalEndpoint is the address to which peers send. It is invalid if a NAT gateway has that address.
+	LocalEndpoint netip.Addr
 	// HostRouteMark is the bit of the packet mark that selects the route through the tunnel to another host's own address.
 	HostRouteMark uint32
 	// Masquerades means that a container's connection to another host's own address needs no tunnel.
@@ -138,11 +140,20 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	// A container can forge a member's address.
 	sender.addRule(hasNoReversePath, dropVerdict)
 
+	// The interface accepts every VNI, on every address of the host. The kernel can split a packet into datagrams
+	// after this hook, so a header shows only the first: addresses alone keep a container from a member's port.
+	isForHost := []expr.Any{
+		&expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: encodeWord(unix.RTN_UNICAST)},
+	}
 	port := &chain{name: "check_port"}
+	if endpoint := tunnel.LocalEndpoint; f.hasAddress(endpoint) {
+		isForOtherAddress := f.compareAddress(f.destinationOffset, expr.CmpOpNeq, netip.PrefixFrom(endpoint, endpoint.BitLen()))
+		port.addRule(slices.Concat(isForOtherAddress, f.matchMemberAt(f.destinationOffset, false), isForHost), dropVerdict)
+	}
 	port.addRule(matchVXLANHeader(tunnel.NetworkIdentifier), newGoto(sender))
-	// The interface accepts every VNI, on every address of the host. Containers may use the port among themselves.
-	port.addRule(nil, &expr.Fib{Register: 1, FlagDADDR: true, ResultADDRTYPE: true},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: encodeWord(unix.RTN_UNICAST)}, dropVerdict)
+	port.addRule(f.matchMemberAt(f.destinationOffset, true), dropVerdict)
+	port.addRule(isForHost, dropVerdict)
 
 	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
 	admission.addRule(matchUDPPort(tunnel.Port), newGoto(port))

@@ -206,6 +206,7 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 			i.blocks,
 		),
 		HostAddresses:     []netip.Addr{t.hostAddress, routetable.DeriveHostAddress(t.hostAddress)},
+		LocalEndpoint:     t.source,
 		HostRouteMark:     routetable.HostRouteMark,
 		Masquerades:       i.config.Masquerades,
 		Unmasqueraded:     t.unmasqueraded,
