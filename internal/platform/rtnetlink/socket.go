@@ -5,6 +5,7 @@
 package rtnetlink
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"syscall"
@@ -74,11 +75,15 @@ func (s Socket) Send(requests ...Request) error {
 	}
 	// The kernel queues every reply before write returns, and each part of a dump
 	// during the read of the previous part. So success needs no acknowledgement.
-	var firstErr error
+	var firstErr, overflowErr error
 	for {
 		count, err := unix.Read(s.Descriptor, s.buffer)
 		if errors.Is(err, unix.EAGAIN) {
-			return firstErr
+			return cmp.Or(firstErr, overflowErr)
+		} else if errors.Is(err, unix.ENOBUFS) {
+			// The kernel has dropped the last replies. The next call must not read the others.
+			overflowErr = err
+			continue
 		} else if err != nil {
 			return err
 		}
@@ -92,7 +97,7 @@ func (s Socket) Send(requests ...Request) error {
 				firstErr = err
 			}
 			if message.Header.Type == unix.NLMSG_DONE || (request.IsComplete != nil && request.IsComplete()) {
-				return firstErr
+				return cmp.Or(firstErr, overflowErr)
 			}
 		}
 	}
