@@ -63,10 +63,13 @@ func matchMeta(key, operator uint32, value []byte) expressions {
 	return compareLoaded(load, operator, value)
 }
 
+func loadHeader(base, offset, length uint32) expressions {
+	return newExpression("payload", nil, field{unix.NFTA_PAYLOAD_DREG, unix.NFT_REG_1}, field{unix.NFTA_PAYLOAD_BASE, base},
+		field{unix.NFTA_PAYLOAD_OFFSET, offset}, field{unix.NFTA_PAYLOAD_LEN, length})
+}
+
 func matchHeader(base, offset, operator uint32, value []byte) expressions {
-	load := newExpression("payload", nil, field{unix.NFTA_PAYLOAD_DREG, unix.NFT_REG_1}, field{unix.NFTA_PAYLOAD_BASE, base},
-		field{unix.NFTA_PAYLOAD_OFFSET, offset}, field{unix.NFTA_PAYLOAD_LEN, uint32(len(value))})
-	return compareLoaded(load, operator, value)
+	return compareLoaded(loadHeader(base, offset, uint32(len(value))), operator, value)
 }
 
 func getAddressOffsets(family uint8) (source, destination uint32) {
@@ -85,6 +88,13 @@ func matchSource(family uint8, prefix []byte) expressions {
 func matchDestination(family uint8, operator uint32, prefix []byte) expressions {
 	_, offset := getAddressOffsets(family)
 	return matchHeader(unix.NFT_PAYLOAD_NETWORK_HEADER, offset, operator, prefix)
+}
+
+// matchDestinationSet matches a destination that is an element of the set called name.
+func matchDestinationSet(family uint8, name string) expressions {
+	sourceOffset, offset := getAddressOffsets(family)
+	return append(loadHeader(unix.NFT_PAYLOAD_NETWORK_HEADER, offset, offset-sourceOffset),
+		newExpression("lookup", rtnetlink.Attributes{}.AddString(unix.NFTA_LOOKUP_SET, name), field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_1})...)
 }
 
 func matchPort(protocol uint8, port uint16) expressions {

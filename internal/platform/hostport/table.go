@@ -20,6 +20,8 @@ const (
 	destinationNATPriority = -99
 	// sourceNATPriority precedes every rule that could keep the source of a hairpin connection.
 	sourceNATPriority = 98
+	// rawPriority precedes the translation that gives the reply to a client of 127.0.0.1 that destination.
+	rawPriority = -300
 )
 
 var (
@@ -35,17 +37,16 @@ func getFamily(address netip.Addr) uint8 {
 	return unix.NFPROTO_IPV6
 }
 
-// baseChain is a NAT hook, which only the first packet of a connection traverses.
+// baseChain is a hook. Only the first packet of a connection traverses one whose kind is "nat".
 type baseChain struct {
-	name     string
-	hook     uint32
-	priority int32
-	rules    []expressions
+	name, kind string
+	hook       uint32
+	priority   int32
+	rules      []expressions
 }
 
-func buildBaseChains(family uint8) []baseChain {
+func buildBaseChains(family uint8) (chains []baseChain) {
 	var toHost expressions
-	var guards []expressions
 	if family == unix.NFPROTO_IPV6 {
 		// The kernel routes no packet from ::1 to a container, so a client must get a refusal and try 127.0.0.1.
 		toHost = matchDestination(family, unix.NFT_CMP_NEQ, netip.IPv6Loopback().AsSlice())
@@ -54,18 +55,20 @@ func buildBaseChains(family uint8) []baseChain {
 		// its container. A neighbor could also reach a port that is published only on 127.0.0.1.
 		const loopbackIndex = 1
 		fromOutside := matchMeta(unix.NFT_META_IIF, unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex))
-		guards = []expressions{
-			slices.Concat(fromOutside, matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), dropPacket()),
-			slices.Concat(fromOutside, matchSource(family, loopbackNetwork), dropPacket()),
-		}
+		chains = []baseChain{{"guard_loopback", "filter", unix.NF_INET_PRE_ROUTING, rawPriority, []expressions{
+			slices.Concat(matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), fromOutside, dropPacket()),
+			slices.Concat(matchSource(family, loopbackNetwork), fromOutside, dropPacket()),
+		}}}
 	}
-	toMappings := slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain))
+	toMappings := []expressions{
+		slices.Concat(matchDestinationSet(family, serviceSet), applyVerdict(unix.NFT_RETURN, nil)),
+		slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain)),
+	}
 	toMasquerading := slices.Concat(matchDestinationNAT(), jumpToChain(masqueradeChain))
-	return []baseChain{
-		{"prerouting", unix.NF_INET_PRE_ROUTING, destinationNATPriority, append(guards, toMappings)},
-		{"output", unix.NF_INET_LOCAL_OUT, destinationNATPriority, []expressions{toMappings}},
-		{"postrouting", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}},
-	}
+	return append(chains,
+		baseChain{"prerouting", "nat", unix.NF_INET_PRE_ROUTING, destinationNATPriority, toMappings},
+		baseChain{"output", "nat", unix.NF_INET_LOCAL_OUT, destinationNATPriority, toMappings},
+		baseChain{"postrouting", "nat", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}})
 }
 
 // buildRules returns the rules of an owner's mappings, in the order of their precedence.
@@ -127,11 +130,12 @@ func (t *transaction) ensureBaseChains(family uint8) {
 	for _, name := range []string{mappingChain, masqueradeChain} {
 		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, name))
 	}
+	t.ensureServiceSet(family)
 	for _, chain := range buildBaseChains(family) {
 		hook := rtnetlink.Attributes{}.Add(unix.NFTA_HOOK_HOOKNUM, encodeInteger(chain.hook)).
 			Add(unix.NFTA_HOOK_PRIORITY, encodeInteger(uint32(chain.priority)))
 		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, chain.name).
-			AddString(unix.NFTA_CHAIN_TYPE, "nat").Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook))
+			AddString(unix.NFTA_CHAIN_TYPE, chain.kind).Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook))
 		// Without a handle, this deletes every rule of the chain.
 		t.appendChange(unix.NFT_MSG_DELRULE, 0, selectChainRules(family, tableName, chain.name))
 		for _, body := range slices.Backward(chain.rules) {

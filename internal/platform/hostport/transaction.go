@@ -117,7 +117,7 @@ func newRequest(kind, flags uint16, payload []byte) rtnetlink.Request {
 
 func (t *transaction) appendChange(kind, flags uint16, payload []byte) {
 	change := newRequest(kind, flags, payload)
-	if kind == unix.NFT_MSG_DELRULE || kind == unix.NFT_MSG_DELCHAIN {
+	if kind == unix.NFT_MSG_DELRULE || kind == unix.NFT_MSG_DELCHAIN || kind == unix.NFT_MSG_DELSETELEM {
 		t.hasDeletion = true
 		change.HandleError = func(err error) error {
 			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EBUSY) {

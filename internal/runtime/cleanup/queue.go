@@ -60,6 +60,7 @@ func (q *Queue) Run(ctx context.Context) {
 	workers.Go(func() { q.flows.runDeletions(ctx, q.local) })
 	workers.Go(func() { q.ports.runDeletions(ctx) })
 	workers.Go(func() { q.runRepairs(ctx) })
+	workers.Go(func() { q.followServiceAddresses(ctx) })
 	workers.Wait()
 }
 
