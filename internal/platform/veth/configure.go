@@ -219,17 +219,21 @@ func (p *Pair) EnableLoopbackRouting() error {
 // prepareHostIPv6 keeps the container from advertising itself as the host's router. If
 // IPv6 is not used, that also spares the kernel a walk of its IPv6 routes.
 func (p *Pair) prepareHostIPv6(isUsed bool) error {
-	switch {
-	case !p.hostEnd.supportsIPv6 || p.hostEnd.isIPv6Disabled:
-		return nil
+	switch err := p.hostEnd.ignoreRouterAdvertisements(); {
+	case err != nil || !p.hostEnd.supportsIPv6 || p.hostEnd.isIPv6Disabled:
+		return err
 	case !isUsed:
 		return p.writeIPv6Setting("disable_ipv6", "1")
-	case p.hostEnd.acceptsRouterAdvertisements:
-		if err := p.writeIPv6Setting("accept_ra", "0"); err != nil {
-			return err
-		}
 	}
 	return p.host.Send(newNoLinkLocalRequest(p.hostEnd.index))
+}
+
+// ignoreRouterAdvertisements relies on neither disable_ipv6 nor forwarding, since a write to "all" replaces those.
+func (l link) ignoreRouterAdvertisements() error {
+	if !l.acceptsRouterAdvertisements {
+		return nil
+	}
+	return sysctl.WriteValue("ipv6/conf/"+l.name+"/accept_ra", "0")
 }
 
 func (p *Pair) writeIPv6Setting(name, value string) error {

@@ -44,7 +44,7 @@ func (m MAC) String() string {
 type link struct {
 	index, peerIndex, mtu      uint32
 	mac                        MAC
-	alias                      string
+	name, alias                string
 	isUp, isVeth, usesARP      bool
 	isBridgePort               bool
 	forwardsIPv4, forwardsIPv6 bool
@@ -72,6 +72,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 	ipv6 := attributes.Find(unix.IFLA_AF_SPEC).Find(unix.AF_INET6).Find(unix.IFLA_INET6_CONF)
 	parsed := link{
 		index: reply.GetUint32(1), peerIndex: attributes.FindUint32(unix.IFLA_LINK), mtu: attributes.FindUint32(unix.IFLA_MTU),
+		name:         unix.ByteSliceToString(attributes.Find(unix.IFLA_IFNAME)),
 		alias:        unix.ByteSliceToString(attributes.Find(unix.IFLA_IFALIAS)),
 		isUp:         reply.GetUint32(2)&unix.IFF_UP != 0,
 		usesARP:      reply.GetUint32(2)&unix.IFF_NOARP == 0,
@@ -79,8 +80,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 		isBridgePort: bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_SLAVE_KIND), []byte("bridge\x00")),
 		forwardsIPv4: ipv4.GetUint32(forwardingIndex) != 0, forwardsIPv6: ipv6.GetUint32(forwardingIndex) != 0,
 		supportsIPv6: ipv6 != nil, isIPv6Disabled: ipv6.GetUint32(disableIPv6Index) != 0,
-		// accept_ra=1 applies only without forwarding, and 2 always.
-		acceptsRouterAdvertisements: ipv6.GetUint32(acceptRAIndex) > min(ipv6.GetUint32(forwardingIndex), 1),
+		acceptsRouterAdvertisements: ipv6.GetUint32(acceptRAIndex) != 0,
 	}
 	copy(parsed.mac[:], attributes.Find(unix.IFLA_ADDRESS))
 	return parsed

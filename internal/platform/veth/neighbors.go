@@ -33,14 +33,16 @@ func FollowMACChange(host rtnetlink.Socket, linkMessage []byte) error {
 	return repairNeighbors(host, hostEnd)
 }
 
-// FollowAllMACChanges is FollowMACChange for every pair.
-func FollowAllMACChanges(host rtnetlink.Socket) error {
+// RepairAllPairs is FollowMACChange for every pair. It also makes those of earlier releases ignore router advertisements.
+func RepairAllPairs(host rtnetlink.Socket) error {
 	var links []link
 	err := host.Send(rtnetlink.Request{Kind: unix.RTM_GETLINK, Flags: unix.NLM_F_DUMP, Payload: newLinkQuery(0), Visit: func(reply []byte) {
 		links = append(links, parseLink(reply))
 	}})
 	for _, hostEnd := range links {
-		err = errors.Join(err, repairNeighbors(host, hostEnd))
+		if decodeAlias(hostEnd.alias).Inode != 0 {
+			err = errors.Join(err, hostEnd.ignoreRouterAdvertisements(), repairNeighbors(host, hostEnd))
+		}
 	}
 	return err
 }

@@ -3,9 +3,11 @@ package veth
 import (
 	"net/netip"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -195,4 +197,39 @@ func TestSkippedDefaultRouteNeedsASourceRule(t *testing.T) {
 	f.runInContainer("ip link set lo up; ip route add default dev lo")
 	f.attachPair(testAddresses[:1], Route{Destination: netip.MustParsePrefix("0.0.0.0/0"), IsOptional: true})
 	require.Contains(t, f.runInContainer("ip rule"), "from 198.51.100.9")
+}
+
+// A write to "all" replaces disable_ipv6 and forwarding of every interface.
+func TestHostEndIgnoresRouterAdvertisementsWhateverItsOtherSettings(t *testing.T) {
+	f := newFixture(t)
+	for _, test := range []struct {
+		settings  string
+		addresses []netip.Addr
+	}{
+		{"echo 0 >all/forwarding", testAddresses[:1]},
+		{"echo 1 >all/forwarding", testAddresses[:1]},
+		{"echo 1 >all/forwarding", testAddresses},
+		{"echo 1 >all/disable_ipv6", testAddresses[:1]},
+	} {
+		f.runOnHost("cd ipv6/conf; echo 1 >default/accept_ra; " + test.settings)
+		f.attachPair(test.addresses)
+		assert.Equal(t, "0", f.runOnHost("cat ipv6/conf/$1/accept_ra"), test)
+		f.detachPair()
+	}
+}
+
+func TestRepairMakesAnExistingPairIgnoreRouterAdvertisements(t *testing.T) {
+	f := newFixture(t)
+	f.attachPair(testAddresses[:1])
+	f.runOnHost("echo 1 >ipv6/conf/$1/accept_ra; ip link add uplink type veth peer name switch; echo 1 >ipv6/conf/uplink/accept_ra")
+	require.NoError(t, RepairAllPairs(f.host))
+	require.Equal(t, "0 1", f.runOnHost("cat ipv6/conf/$1/accept_ra ipv6/conf/uplink/accept_ra"))
+}
+
+func TestPairIsDeletedAfterHundredsOfRoutesHaveFailed(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.Create(0))
+	routes := slices.Repeat([]Route{{Destination: netip.MustParsePrefix("10.1.0.0/16")}}, 1000)
+	require.ErrorIs(t, f.Configure(testAddresses[:1], routes), unix.EEXIST)
+	require.True(t, f.detachPair())
 }

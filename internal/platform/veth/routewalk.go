@@ -64,6 +64,9 @@ func (p *Pair) activateEndsWithoutRouteWalk(mtu uint32) (err error) {
 	if p.hostEnd, err = getLink(p.host, index, ""); err != nil {
 		return err
 	}
+	if err := p.hostEnd.ignoreRouterAdvertisements(); err != nil {
+		return err
+	}
 	// newNoLinkLocalRequest would raise NETDEV_CHANGE, because the interface is up.
 	if err := p.writeIPv6Setting("addr_gen_mode", strconv.Itoa(addressGenerationNone)); err != nil {
 		return err

@@ -53,7 +53,7 @@ func watchContainerLinks(ctx context.Context, logFailure func(error)) error {
 	if err := errors.Join(events.SetBPF(filter), events.SetOption(netlink.ListenAllNSID, true), events.SetReadBuffer(linkEventBufferBytes)); err != nil {
 		return err
 	}
-	logFailure(veth.FollowAllMACChanges(host))
+	logFailure(veth.RepairAllPairs(host))
 	activations := veth.Activations{}
 	for ctx.Err() == nil {
 		messages, err := events.Receive()
@@ -64,7 +64,7 @@ func watchContainerLinks(ctx context.Context, logFailure func(error)) error {
 			}
 			_ = events.SetReadDeadline(time.Time{})
 			clear(activations)
-			logFailure(veth.FollowAllMACChanges(host))
+			logFailure(veth.RepairAllPairs(host))
 		} else if err != nil {
 			return err
 		}
