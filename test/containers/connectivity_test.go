@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/runtime/routes/probe"
 )
 
 // runCheck returns the output and the exit code of `ringlet check`.
@@ -84,5 +86,18 @@ func TestTemporaryContainerEndsWithItsDaemon(t *testing.T) {
 		local.restartWithFlags()
 		local.waitForAllocationCount(1)
 		waitUntil(t, "the interface is gone", func() bool { return strings.Count(local.namespace.Run("ip", "-brief", "link"), "veth") == 1 })
+	})
+}
+
+func TestNoCallerSharesTheIDOfTheTemporaryContainer(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		local := startRacks(t, ipv4Racks, "--install-routes", "auto")[0]
+		require.Contains(t, local.failRinglet("allocate", probe.AllocationID), "not printable")
+		local.runRinglet("allocate", "ringlet-connectivity-check")
+		expected := local.listAllocations()
+		local.restartWithFlags()
+		output, code := local.runCheck("--connectivity")
+		require.Zero(t, code, output)
+		require.Equal(t, expected, local.listAllocations())
 	})
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// AllocationID holds the container's address.
-	AllocationID = "ringlet-connectivity-check"
+	// AllocationID holds the container's address. No caller can use it, because api.ValidateID refuses a no-break space.
+	AllocationID = "ringlet\u00a0connectivity\u00a0check"
 	// abandonTimeout removes the container of a check whose host has stopped.
 	abandonTimeout = 45 * time.Second
 )
