@@ -17,3 +17,7 @@ Pruning the directory at intervals was not chosen, because it leaves a window be
 **Narrowed.** The daemon now discards each durable entry that has no pending entry, every 5 s and at its exit: `TestRunningDaemonDiscardsARestoredEntry`. That costs one listing of the directory each time.
 
 **Why the rest stays.** It needs a reboot before the next such pass: a restore while the daemon is stopped, or a power loss within 5 s. An older entry holds only the ID and the namespace's inode and path, which a later attachment can repeat. The sequences DEL, ADD, restore and ADD, DEL (that of N202) can therefore leave equal file contents, and need opposite results. File times do not order them, because a restore need not keep them and the clock can step.
+
+**Fixed.** Of those two results, a wrong release loses an allocation, and a missed one only delays the address's return. So an entry without a boot now releases only an allocation without an uptime. Only releases before 4c224661 write either, apart from a cluster of version 1, so no backup affects an allocation of a later plugin. If the plugin was rolled back that far between ADD and DEL, garbage collection frees the address. `TestRestoredEntryOfAnOlderPluginReleasesNothing` now passes, and `TestDeleteOfAnOlderPluginSurvivesAReboot` makes its ADD as the older plugin does.
+
+**A failed attempt.** Discarding all such entries broke `TestDaemonOpensSavedDataDirectories`: the stored data of four releases holds one, which must still take effect.

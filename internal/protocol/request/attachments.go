@@ -48,8 +48,8 @@ func (a Attachment) matchesAllocation(allocation allocator.Allocation, currentBo
 	case a.Origin.Boot == allocation.Boot:
 		return allocation.Uptime <= a.Origin.Uptime
 	case a.Origin.Boot == 0:
-		// An older release's DEL is only known to precede the requests of this boot.
-		return allocation.Uptime == 0 || allocation.Boot != currentBoot
+		// An older release's DEL has no time, and may come from a backup. So it releases only what is as old.
+		return allocation.Uptime == 0
 	default:
 		// Boots have no order. But an allocation without an Uptime is an older release's,
 		// or was saved at cluster version 1, and then its boot may be unknown.

@@ -1,7 +1,6 @@
 package release
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/runtime/cni/spool"
-	"ringlet/internal/testing/knownbug"
 )
 
 // writeOlderEntry saves a DEL as the plugins of commit a80d4a5 do.
@@ -23,7 +21,7 @@ func (f *fixture) writeOlderEntry() {
 func TestDeleteOfAnOlderPluginSurvivesAReboot(t *testing.T) {
 	f := newFixture(t)
 	f.startNextBoot()
-	f.attachContainer(time.Second)
+	f.attachContainer(0) // An older plugin sends no uptime.
 	f.writeOlderEntry()
 	f.startNextBoot()
 	require.Empty(t, f.host.ListIDs())
@@ -53,11 +51,8 @@ func TestRestoredEntryOfAnOlderPluginReleasesNothing(t *testing.T) {
 	f.attachContainer(time.Second)
 	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(backup)))
 	f.startNextBoot()
-	var violation error
-	if len(f.host.ListIDs()) == 0 {
-		violation = errors.New("the restored DEL has released a later allocation")
-	}
-	knownbug.ExpectFailure(t, "N17", violation, "the restored DEL has released a later allocation")
+	require.Len(t, f.host.ListIDs(), 1)
+	require.Empty(t, spool.LocateDurable(f.runtimeDirectory).ListEntries(attachmentID))
 }
 
 // At cluster version 1, a restart loses the namespace of a running container, and may infer a reboot.

@@ -37,7 +37,7 @@ var requestMutations = []Mutation{
 	removeTestedRule("recovered-release-hits-later-allocation", Test{"internal/runtime/release", "."},
 		Edit{"protocol/request/attachments.go", "allocation.Uptime <= a.Origin.Uptime", "true"}),
 	removeTestedRule("older-release-hits-allocation-of-this-boot", Test{"internal/runtime/release", "."},
-		Edit{"protocol/request/attachments.go", "allocation.Uptime == 0 ||", "true ||"}),
+		Edit{"protocol/request/attachments.go", "return allocation.Uptime == 0\n", "return true\n"}),
 	removeTestedRule("any-claim-releases-remote-holder", Test{"internal/protocol/claims", "."},
 		Edit{"protocol/claims/owner.go", " && slices.Contains(request.Replacing, address.Offset)", ""}),
 	removeTestedRule("refused-claim-releases-holder", Test{"internal/protocol/request", "."},
