@@ -46,6 +46,21 @@ The runtime manifest replaces `location`, `verified-BOOT_ID` and `restored-from-
 
 The data directory got no manifest. After a rollback, commit 4c224661 must find `disk-serial` to recognize a cloned disk, and `long-downtime` to keep a blocked host blocked. A manifest would have had to be written beside both. It can replace them once that rollback is unsupported, and `statedir/migrate.go` can then lose its removals.
 
+### Block-level copies
+
+Testers later found six ways past the record (N481 to N486). Most had one cause: the record treated two copies as one, or the daemon went on without it.
+
+| Option for telling a block-level copy from its source | Result |
+|---|---|
+| The disk serial in the record | It misses disks without a serial. It is used only to recognize the recorded directory. |
+| Compare the sequence of the named copy too | A crash between the record and the first local entry leaves the copy in use one entry short, just like its source. It is used only for a copy that is shorter still. |
+| A new minimum sequence at every boot | It would also catch copies between disks without a serial. But every boot would need a writable root filesystem, and a restored snapshot an operator. |
+| **A new marker for each copy that comes into use** | Chosen. The existing rules then apply unchanged, and 6a547762 reads the result. |
+
+The old marker stays until the new state file is installed, so an inspection takes the marker to which the header refers, and the highest sequence of all.
+
+The record is now a condition of each change ([N486](bugs/n486-record-refused-by-full-disk.md)). That replaces the cost, listed below, of a host that serves without one.
+
 ## Checks
 
 A temporary test ran 6,000 seeded scenarios on real files, against the old and the new store. Each had 8 steps out of 17 kinds: starts, reboots, wipes, restores, swaps, moves, other machines, other runtime directories, adoptions and resets. It compared the outcome, the entries, the archives and whether a change was saved.

@@ -126,6 +126,7 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	config.InstallRoutes = routes.Mode(strings.ToLower(strings.TrimSpace(string(config.InstallRoutes))))
 	var clusterErr, blockErr, nameErr, hookErr, mountErr error
 	config.Storage.FileSystem, mountErr = nodemount.NewFileSystem()
+	locationErr := checkLocationDirectory(config.Storage)
 	config.Block, blockErr = f.parseBlock()
 	config.ClusterID, clusterErr = parseClusterID(strings.TrimSpace(f.clusterID))
 	for _, text := range splitList(f.serviceCIDRs) {
@@ -141,7 +142,7 @@ func (f *daemonFlags) buildConfig(runtimeDirectory string) (daemon.Config, error
 	if config.FenceHook.Path != "" {
 		config.FenceHook.Path, hookErr = filepath.Abs(config.FenceHook.Path)
 	}
-	return config, errors.Join(clusterErr, blockErr, nameErr, hookErr, mountErr)
+	return config, errors.Join(clusterErr, blockErr, nameErr, hookErr, mountErr, locationErr)
 }
 
 func (f *daemonFlags) parseBlock() (block.Block, error) {

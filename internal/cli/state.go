@@ -11,6 +11,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/runtime/savedstate"
 )
 
@@ -119,4 +120,14 @@ func selectLocationDirectory(options storage.Options, keyFile string) string {
 	default:
 		return filepath.Dir(keyFile)
 	}
+}
+
+// checkLocationDirectory refuses a location record that a reboot would erase while the state remains.
+func checkLocationDirectory(options storage.Options) error {
+	if system := (filesystem.OS{}); system.IsTmpfs(options.LocationDirectory) && !system.IsTmpfs(options.DataDirectory) {
+		return fmt.Errorf("--%s %s is on a tmpfs, so a boot could run an earlier copy of the state in %s; "+
+			"set it to a writable directory on the root filesystem",
+			locationDirectoryFlag, options.LocationDirectory, options.DataDirectory)
+	}
+	return nil
 }

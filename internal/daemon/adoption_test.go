@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/protocol/node"
 	"ringlet/internal/runtime/savedstate"
 )
 
@@ -31,15 +32,28 @@ func TestAdoptStateDiscardsNoVoter(t *testing.T) {
 	host.Stop()
 	require.ErrorContains(t, savedstate.Adopt(*options), "is a voter")
 
-	host.Start().WaitUntil("a successful leave", func(api.Overview) bool {
-		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
-		return err == nil
-	})
-	host.WaitForExit()
+	leaveCluster(t, host.Start())
 	options.ArchiveName = "set-aside-000001-moved"
 	require.NoError(t, savedstate.Adopt(*options))
 	host.Start().WaitUntilServing()
 	require.Equal(t, expected, host.ListAddresses())
+}
+
+// startOnCopy starts host on a copy of its data directory without an adoption, so that it joins under a new identity.
+func startOnCopy(t *testing.T, host *daemontest.Host) {
+	host.Stop()
+	options := &host.Config.Storage
+	require.NoError(t, os.CopyFS(options.DataDirectory+"-moved", os.DirFS(options.DataDirectory)))
+	options.DataDirectory += "-moved"
+	host.Start().WaitUntilServing()
+}
+
+func leaveCluster(t *testing.T, host *daemontest.Host) {
+	host.WaitUntil("a successful leave", func(api.Overview) bool {
+		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
+		return err == nil
+	})
+	host.WaitForExit()
 }
 
 func TestAdoptStateRefusesAReclaimedIdentity(t *testing.T) {
@@ -47,22 +61,40 @@ func TestAdoptStateRefusesAReclaimedIdentity(t *testing.T) {
 	host := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")[2]
 	request := api.ReclaimRequest{Hosts: []string{host.GetOverview().HostID}, IsDestroyed: true}
 	host.MustAllocate("web-1")
-	host.Stop()
-	options := &host.Config.Storage
-	require.NoError(t, os.Rename(options.DataDirectory, options.DataDirectory+"-moved"))
-	options.DataDirectory += "-moved"
-	host.Start().WaitUntilServing()
+	previous := host.Config.Storage
+	startOnCopy(t, host)
 	host.WaitUntil("the end of the previous identity", func(api.Overview) bool {
 		_, _ = client.Post[api.ReclaimResult](t.Context(), host.Client, api.ReclaimPath, request) // The member list shows the result.
 		list, err := client.Get[api.MemberList](t.Context(), host.Client, api.MembersPath)
 		require.NoError(t, err)
 		return !slices.ContainsFunc(list.Members, func(member api.Member) bool { return member.ID == request.Hosts[0] })
 	})
-	host.WaitUntil("a successful leave", func(api.Overview) bool {
-		_, err := client.Post[api.Empty](t.Context(), host.Client, api.LeavePath, nil)
-		return err == nil
-	})
-	host.WaitForExit()
+	leaveCluster(t, host)
+	require.ErrorContains(t, savedstate.Adopt(previous), "has ended its identity")
+	options := host.Config.Storage
 	options.ArchiveName = "set-aside-000001-moved"
-	require.ErrorContains(t, savedstate.Adopt(*options), "has ended its identity")
+	require.ErrorContains(t, savedstate.Adopt(options), "has ended its identity")
+}
+
+// The identity may have been reclaimed while the daemon was stopped, which no file of the host would show.
+func TestRevivedIdentityAllocatesNothingUntilAConfirmation(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
+	host := hosts[2]
+	expected := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}
+	startOnCopy(t, host)
+	leaveCluster(t, host)
+	hosts[0].Stop()
+	hosts[1].Stop()
+	host.Config.Storage.ArchiveName = "set-aside-000001-moved"
+	require.NoError(t, savedstate.Adopt(host.Config.Storage))
+	overview := host.Start().WaitUntil("the verification ends", func(overview api.Overview) bool {
+		return overview.State != string(node.Verifying)
+	})
+	require.Equal(t, string(node.Unconfirmed), overview.State)
+
+	_, err := client.Post[api.Empty](t.Context(), host.Client, api.ConfirmStatePath, nil)
+	require.NoError(t, err)
+	host.WaitUntilServing()
+	require.Equal(t, expected, host.ListAddresses())
 }

@@ -18,4 +18,8 @@ This rule caused regressions, and [has been replaced](n193-older-copy-after-late
 
 **Inheriting the allocations.** A host can now keep allocations whose addresses it does not own, as after a clone. That does not help here. The disk's identity still owns the addresses, so a repeated request for such an ID is refused, whereas today its container starts with a new address.
 
-**Ended by [the location record](../location-record.md).** It also covers a bind mount within one filesystem, a top-level mount and a pod's symbolic link. If a second state appears nevertheless, the daemon suspends changes and sets neither aside. The choice between two states, and the tests of that choice, are gone. Tests: `TestBootWaitsForABindMountOfTheDataDirectory`, `TestLateMountKeepsTheAllocationsOfBothStates`, `TestSecondStateSuspendsChanges`, and the mutation `missing-disk-takes-new-identity`. Without a writable record, a boot without the disk still takes a second identity.
+**Ended by [the location record](../location-record.md).** It also covers a bind mount within one filesystem, a top-level mount and a pod's symbolic link. If a second state appears nevertheless, the daemon suspends changes and sets neither aside. The choice between two states, and the tests of that choice, are gone. Tests: `TestBootWaitsForABindMountOfTheDataDirectory`, `TestLateMountKeepsTheAllocationsOfBothStates`, `TestSecondStateSuspendsChanges`, and the mutation `missing-disk-takes-new-identity`.
+
+**A host without a durable record.** It used to serve with a notice. Now the daemon creates no state and acknowledges no change until the record is written ([N486](n486-record-refused-by-full-disk.md)), and exits if `location-dir` is on a tmpfs while the data directory is not. Tests: `TestNoStateIsCreatedWithoutALocationRecord` and `TestDaemonRefusesALocationRecordThatIsLessDurableThanItsState`. They replace two tests that required such a host to serve. The cost is that such a host must set `location-dir`.
+
+**Why the rest has no fix.** If the filesystem of `location-dir` is itself missing at a boot, every file that the daemon can read equals that of a host which never had a record. Demanding the root filesystem would exclude a separate `/var` and every pod, whose directory is always a mount. The systemd unit waits for the mounts of `/var/lib/ringlet`, and so for those above the default `location-dir`.

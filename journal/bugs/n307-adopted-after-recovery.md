@@ -13,3 +13,5 @@
 **Test.** `TestAdoptStateRefusesAReclaimedIdentity`.
 
 **Cost.** The command reads those logs once more.
+
+**The remainder is fixed.** The revived identity served while cut off only because `last-alive` was recent, but its successor had touched that file. An adoption that brings back an earlier identity now marks the downtime as long, so the host returns no address until a peer or `confirm-state` confirms it. Test: `TestRevivedIdentityAllocatesNothingUntilAConfirmation`, and the mutation `revived-identity-serves-unconfirmed`. The cost is that wait. A plain move does not have it.

@@ -19,3 +19,5 @@
 **Why the rest stays.** The daemon can also move its state to a new disk by itself, from the mirror. If an older release makes the first change there, the first disk and the record equal those after a temporary mount. That host must boot without an operator ([N195](n195-temporary-mount.md)). The same holds if an older release has adopted the copy. `TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne` is expected to fail.
 
 **Since then.** [The location record](../location-record.md) has the same two steps, and the same remainder after a rollback.
+
+**Closed without a change of the code.** The remainder needs a rollback to a release that does not update the location record. The rollback target is now 6a547762, which updates it, so `TestBootWithTheReplacedDiskWaitsForTheNewOne` covers the case, and the expected failure is gone. For 4c224661 no fix exists: the first disk and the record are then the same bytes as after a temporary mount. Outdating the first disk at a clean shutdown was considered, but a temporary mount also ends with one.

@@ -77,8 +77,12 @@ func TestIsolatedHostStaysConfirmedThroughAnUpgradeAndARollback(t *testing.T) {
 
 func TestBootWaitsForTheDiskAcrossAnUpgradeAndARollback(t *testing.T) {
 	t.Parallel()
+	rootDisk := loopdisk.Mount(t) // The record must not be on a tmpfs, which TMPDIR may be.
 	disk, f := loopdisk.Mount(t), startFourthReleaseCluster(t, 3)
 	host := f.addHost("a4")
+	keyFile := filepath.Join(rootDisk.MountPoint, "key")
+	require.NoError(t, os.Symlink(host.Flags["key-file"], keyFile))
+	host.Flags["key-file"] = keyFile
 	require.NoError(t, os.MkdirAll(host.DataDirectory, 0o700))
 	mountDisk := func() { require.NoError(t, unix.Mount(disk.MountPoint, host.DataDirectory, "", unix.MS_BIND, "")) }
 	unmountDisk := func() {

@@ -24,7 +24,7 @@ func startClusterWithLoopDisk(t *testing.T) (*fixture, *cluster.Host, *loopdisk.
 	f := startCluster(t, 3)
 	host := f.addHost("a4")
 	host.DataDirectory = filepath.Join(disk.MountPoint, "data")
-	host.Flags["data-dir"] = host.DataDirectory
+	host.Flags["data-dir"], host.Flags["location-dir"] = host.DataDirectory, filepath.Join(disk.MountPoint, "location")
 	return f, f.startServing(host), disk
 }
 

@@ -63,7 +63,7 @@ func startHostOnSmallDisks(t *testing.T) *host {
 		mount -t tmpfs -o size=16M tmpfs /run/disks/run`)
 	started := &host{t: t, runtimeDirectory: "/run/disks/run/ringlet", dataDirectory: "/run/disks/data/ringlet"}
 	started.arguments = started.formatCommand("daemon", "--site", "a", "--key-file", createKeyFile(t), "--data-dir", started.dataDirectory,
-		"--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
+		"--location-dir", "/run/disks/data/location", "--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
 	started.process = startProcess(t, started.arguments...)
 	waitUntil(t, "the daemon answers", func() bool { return started.getState() != "" })
 	started.runRinglet("init")

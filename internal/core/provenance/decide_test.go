@@ -15,6 +15,7 @@ var (
 	underMountPoint = Location{Path: "/data", ResolvedPath: "/data", MountPoint: "/", Device: 1, Inode: 5, Birth: 10}
 	onOtherDisk     = Location{Path: "/data", ResolvedPath: "/data", MountPoint: "/data", Device: 3, Inode: 2, Birth: 30}
 	onTmpfs         = Location{Path: "/data", ResolvedPath: "/data", MountPoint: "/data", Device: 4, IsTmpfs: true}
+	withoutLink     = Location{Path: "/data", ResolvedPath: "/data/link", MountPoint: "/", Device: 1, Inode: 7, Birth: 50}
 	atOtherPath     = Location{Path: "/other", ResolvedPath: "/other", MountPoint: "/", Device: 1, Inode: 6, Birth: 40}
 )
 
@@ -29,7 +30,7 @@ func observeRestart() Observations {
 	return Observations{
 		Location: onDisk, Data: createCopy(stateID, 100, 21), Usage: Usage{onDisk, 50},
 		Mirror: Mirror{Origin: OwnDirectory, StateID: stateID, Sequence: 100, MarkerSequence: 100},
-		Record: Record{}.NameCopy(onDisk, stateID, 21, 30).OutdateOtherCopies(30),
+		Record: Record{}.NameCopy(onDisk, 0, stateID, 21, 30).OutdateOtherCopies(30),
 	}
 }
 
@@ -44,7 +45,9 @@ func TestDecisionTable(t *testing.T) {
 		withoutRecord Action
 	}{
 		"unchanged":                       {onDisk, createCopy(stateID, 100, 21), Use, Verify, Verify},
-		"rolled back":                     {onDisk, createCopy(stateID, 20, 21), Restore, Verify, Verify},
+		"rolled back":                     {onDisk, createCopy(stateID, 30, 21), Restore, Verify, Verify},
+		"rolled back to before its use":   {onDisk, createCopy(stateID, 29, 21), Restore, Refuse, Verify},
+		"link on the missing disk":        {withoutLink, missing, Suspend, Refuse, Create},
 		"emptied":                         {onDisk, missing, Restore, Create, Create},
 		"corrupt":                         {onDisk, Copy{Cause: CauseCorrupt}, Restore, Create, Create},
 		"replaced by a copy":              {onDisk, moved, Restore, Create, Create},
@@ -133,7 +136,7 @@ func TestRecordAdmitsOnlyCopiesWithEveryLocalEntry(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		copies := []*modelCopy{{Copy: createCopy(stateID, 1, 1)}}
-		record := Record{}.NameCopy(onDisk, stateID, 1, 1)
+		record := Record{}.NameCopy(onDisk, 0, stateID, 1, 1)
 		inUse, localEntryCount := copies[0], 0
 		advanceTo := func(sequence uint64) { inUse.Sequence, inUse.AcknowledgedSequence = sequence, sequence }
 		for range 30 {
@@ -150,7 +153,7 @@ func TestRecordAdmitsOnlyCopiesWithEveryLocalEntry(t *testing.T) {
 			case 2:
 				inUse = &modelCopy{createCopy(stateID, inUse.Sequence, uint64(len(copies)+1)), inUse.localEntryCount}
 				copies = append(copies, inUse)
-				record = record.NameCopy(onDisk, stateID, inUse.MarkerBirth, inUse.Sequence)
+				record = record.NameCopy(onDisk, 0, stateID, inUse.MarkerBirth, inUse.Sequence)
 			default:
 				o := Observations{Location: onDisk, Data: found.Copy, Record: record}
 				decision := Decide(o)
@@ -167,7 +170,7 @@ func TestRecordAdmitsOnlyCopiesWithEveryLocalEntry(t *testing.T) {
 				}
 				inUse = found
 				advanceTo(record.FindStartSequence(found.Copy))
-				if record = record.NameCopy(onDisk, stateID, inUse.MarkerBirth, inUse.Sequence); isAdopted {
+				if record = record.NameCopy(onDisk, 0, stateID, inUse.MarkerBirth, inUse.Sequence); isAdopted {
 					record = record.MarkAdopted(inUse.Sequence)
 				}
 			}

@@ -43,6 +43,10 @@ type Observations struct {
 	Record Record
 	// Recorded is the state file at Record.ResolvedPath. It is zero if that is the path of Data.
 	Recorded Copy
+	// RecordedLocation is where Record.ResolvedPath leads now. It is zero if that is the path of Data.
+	RecordedLocation Location
+	// DiskHash identifies the disks that hold Location. It is 0 if they have no serial.
+	DiskHash uint64
 	// RecordPath is the path of the location record, for messages.
 	RecordPath string
 	// RecordError is the reason why an existing location record is unusable, or nil.
@@ -67,10 +71,17 @@ func (l Location) IsSameDirectory(other Location) bool {
 	return l.Device == other.Device && l.Inode == other.Inode && l.Birth == other.Birth
 }
 
-// lacksMount reports whether resolvedPath leads to l because nothing is mounted at mountPoint.
+// lacksMount reports whether l differs from the directory at resolvedPath because nothing is mounted at mountPoint.
+// Any path under mountPoint counts, because the missing disk can hold a symbolic link. In a pod, mount points
+// are paths of the node, and need not contain resolvedPath.
 func (l Location) lacksMount(resolvedPath, mountPoint string) bool {
-	return l.ResolvedPath == resolvedPath && l.MountPoint != mountPoint &&
-		strings.HasPrefix(mountPoint, strings.TrimSuffix(l.MountPoint, "/")+"/")
+	return l.MountPoint != mountPoint && containsPath(l.MountPoint, mountPoint) &&
+		(l.ResolvedPath == resolvedPath || containsPath(mountPoint, l.ResolvedPath))
+}
+
+// containsPath reports whether path is directory or lies under it.
+func containsPath(directory, path string) bool {
+	return path != "" && directory != "" && strings.HasPrefix(path+"/", strings.TrimSuffix(directory, "/")+"/")
 }
 
 // Usage is where the daemon last saved its state during this boot.
@@ -91,7 +102,8 @@ type Copy struct {
 	StateID uint64
 	// Sequence is that of the last entry. AcknowledgedSequence is a lower bound of the last acknowledged one.
 	Sequence, AcknowledgedSequence uint64
-	// MarkerBirth is the birth time of the marker, which no copy of the files preserves.
+	// MarkerBirth is the birth time of the marker, which no copy of the files preserves. A block-level copy
+	// does, and gets a new marker when it comes into use.
 	MarkerBirth uint64
 	// SourceMarkerBirth is the MarkerBirth of the directory in which the state file was written.
 	SourceMarkerBirth uint64

@@ -31,7 +31,7 @@ func CheckAdoption(o Observations, candidate Copy) error {
 		return o.RecordError
 	case mountErr != nil && (candidate.IsUsable() || o.Location.IsTmpfs && !o.Usage.IsTmpfs):
 		return fmt.Errorf("it may be an old one from under the mount point: %w", mountErr)
-	case o.isRecordedDiskMissing() && record.MarkerBirth != 0 && !isFromRecordedCopy:
+	case o.Location.lacksMount(record.ResolvedPath, record.MountPoint) && record.MarkerBirth != 0 && !isFromRecordedCopy:
 		return fmt.Errorf("it is no copy of the recorded disk: %w", o.explainMissingDisk())
 	case o.Mirror.isAheadOf(candidate) && o.Mirror.IsOwn():
 		return errors.New("it is older than the mirror; start the daemon to restore it")

@@ -17,12 +17,15 @@ const sequenceGap = 1 << 32
 // both hold local entries that the other lacks.
 type Record struct {
 	// StateID, MarkerBirth and ResolvedPath identify the copy. None of them changes at a reboot.
+	// After a reset, StateID is 0.
 	StateID      uint64 `json:"state_id"`
 	MarkerBirth  uint64 `json:"marker_birth"`
 	ResolvedPath string `json:"resolved_path"`
 	// MountPoint and DirectoryBirth are those of the copy's Location.
 	MountPoint     string `json:"mount_point"`
 	DirectoryBirth uint64 `json:"directory_birth"`
+	// DiskHash is the Observations.DiskHash with which the copy came into use. It is 0 if that is unknown.
+	DiskHash uint64 `json:"disk_hash,omitempty"`
 	// StartSequence is the sequence at which the copy came into use.
 	StartSequence uint64 `json:"start_sequence"`
 	// MinSequence is that of a local entry, so any other copy that ends before it is outdated. A copy that reaches
@@ -37,13 +40,13 @@ type Record struct {
 
 // NameCopy returns the record after the state stateID has come into use at location, beside a marker with
 // markerBirth, from sequence. It outdates no copy that r accepts.
-func (r Record) NameCopy(location Location, stateID, markerBirth, sequence uint64) Record {
+func (r Record) NameCopy(location Location, diskHash, stateID, markerBirth, sequence uint64) Record {
 	switch {
 	case r.StateID != stateID:
 		// A new state has no predecessor to return to.
-		r = Record{StartSequence: sequence, MinSequence: max(sequence, 1), IsPending: sequence > 0}
+		r = Record{DiskHash: diskHash, StartSequence: sequence, MinSequence: max(sequence, 1), IsPending: sequence > 0}
 	case !r.namesCopy(location, stateID, markerBirth):
-		r = Record{StartSequence: sequence, MinSequence: r.MinSequence, IsPending: true}
+		r = Record{DiskHash: diskHash, StartSequence: sequence, MinSequence: r.MinSequence, IsPending: true}
 	}
 	r.StateID, r.MarkerBirth, r.ResolvedPath = stateID, markerBirth, location.ResolvedPath
 	r.MountPoint, r.DirectoryBirth = location.MountPoint, location.Birth
@@ -78,9 +81,16 @@ func (r Record) namesCopy(location Location, stateID, markerBirth uint64) bool {
 	return r.StateID == stateID && r.MarkerBirth == markerBirth && r.ResolvedPath == location.ResolvedPath
 }
 
-// isRecordedDiskMissing reports whether the data directory is the one under the recorded mount point.
+// isRecordedDiskMissing reports whether nothing is mounted at the recorded mount point, wherever the data directory is.
 func (o Observations) isRecordedDiskMissing() bool {
-	return o.Location.lacksMount(o.Record.ResolvedPath, o.Record.MountPoint)
+	path, mountPoint := o.Record.ResolvedPath, o.Record.MountPoint
+	return o.Location.lacksMount(path, mountPoint) || o.RecordedLocation.lacksMount(path, mountPoint)
+}
+
+// isRecordedDirectory reports whether the data directory is the recorded one, and no block-level copy of it.
+func (o Observations) isRecordedDirectory() bool {
+	isOtherDisk := o.DiskHash != 0 && o.Record.DiskHash != 0 && o.DiskHash != o.Record.DiskHash
+	return o.Location.ResolvedPath == o.Record.ResolvedPath && o.Location.Birth == o.Record.DirectoryBirth && !isOtherDisk
 }
 
 // checkRecord refuses a data directory in place of which the recorded copy should run.
@@ -92,8 +102,9 @@ func (o Observations) checkRecord() error {
 	isSameState := data.StateID == record.StateID
 	isOtherCopy := isSameState && !record.namesCopy(o.Location, data.StateID, data.MarkerBirth)
 	isOutdated := isOtherCopy && data.AcknowledgedSequence < record.MinSequence
+	// The named copy lacks the entry at MinSequence after a crash, but never an earlier one.
+	isOutdated = isOutdated || (isSameState && data.IsUsable() && data.Sequence+1 < record.MinSequence)
 	needsAdoption := isOtherCopy && record.IsAdopted && data.AcknowledgedSequence <= record.StartSequence
-	isRecordedDirectory := o.Location.ResolvedPath == record.ResolvedPath && o.Location.Birth == record.DirectoryBirth
 	switch {
 	case o.isRecordedDiskMissing() && (!data.IsUsable() || !isSameState || isOutdated || needsAdoption):
 		return o.explainMissingDisk()
@@ -104,7 +115,7 @@ func (o Observations) checkRecord() error {
 	case needsAdoption && data.IsUsable():
 		return o.explainOtherCopy("the state from before an adoption",
 			"Only if no daemon has run on the adopted copy, undo the move with "+advice.AdoptStateCommand)
-	case !isSameState && data.IsUsable() && !isRecordedDirectory:
+	case !isSameState && data.IsUsable() && !o.isRecordedDirectory():
 		return o.explainOtherCopy("the state of another identity",
 			"To change to this state, run "+advice.AdoptStateCommand)
 	case data.Cause == CauseMissing && o.Recorded.StateID == record.StateID && record.StateID != 0:

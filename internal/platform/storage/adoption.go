@@ -20,8 +20,11 @@ type Adoption struct {
 	Adopted ReplayFunc
 	// Replaced holds the other states that have been in use, and that no daemon opens after Commit.
 	Replaced []ReplacedState
-	// Later holds the states that this data directory has had since it archived Adopted.
-	Later []ReplayFunc
+	// Others holds every other state that the host can find: in the mirror, and in the data directory,
+	// the recorded directory and their archives.
+	Others []ReplayFunc
+	// IsRevival means that the host has used another identity since it used Adopted.
+	IsRevival bool
 
 	writer *writer
 	// steps are the changes that Commit makes, in order.
@@ -59,6 +62,11 @@ func (a *Adoption) Commit() error {
 		}
 	}
 	return nil
+}
+
+// WriteFile durably creates the file name in the data directory.
+func (a *Adoption) WriteFile(name string, content []byte) error {
+	return a.writer.WriteFile(filepath.Join(a.writer.DataDirectory, name), content)
 }
 
 // Close releases the directories.
@@ -121,15 +129,10 @@ func (a *Adoption) planArchive(found statedir.Findings, archivePath string) erro
 	if err := a.selectState(found, archived, archivePath); err != nil {
 		return err
 	}
-	laterPaths, err := w.ListLaterDirectories(archivePath)
-	for _, path := range laterPaths {
-		later, _ := w.InspectState(path) // An unreadable state has no entries.
-		a.Later = append(a.Later, later.Contents.VisitEntries)
-	}
 	a.steps = append(a.steps,
 		func() error { return w.TakeFromArchive(archivePath) },
 		func() error { return w.rebindState(archived, found.Record) })
-	return err
+	return nil
 }
 
 // selectState checks candidate, which is in directory, and lists the states outside the data directory that it
@@ -139,7 +142,9 @@ func (a *Adoption) selectState(found statedir.Findings, candidate statedir.Inspe
 	if err := provenance.CheckAdoption(found.Observations, candidate.Copy); err != nil {
 		return fmt.Errorf("cannot adopt the state in %s: %w", directory, err)
 	}
-	a.Adopted = candidate.Contents.VisitEntries
+	a.Adopted, a.Others = candidate.Contents.VisitEntries, w.listOtherStates(found, directory)
+	a.IsRevival = directory != w.DataDirectory ||
+		(found.Record != provenance.Record{} && found.Record.StateID != candidate.StateID)
 	if recorded.StateID != candidate.StateID && recorded.Sequence > 0 {
 		a.Replaced = append(a.Replaced, ReplacedState{recorded.Contents.VisitEntries, found.Record.ResolvedPath})
 	}
@@ -154,6 +159,24 @@ func (a *Adoption) selectState(found statedir.Findings, candidate statedir.Inspe
 		})
 	}
 	return nil
+}
+
+// listOtherStates returns the value of Adoption.Others for the state in directory. It reads each state at its replay.
+func (w *writer) listOtherStates(found statedir.Findings, directory string) []ReplayFunc {
+	paths := w.ListStateDirectories(w.DataDirectory)
+	if path := found.RecordedLocation.ResolvedPath; path != "" {
+		paths = append(paths, w.ListStateDirectories(path)...)
+	}
+	states := []ReplayFunc{found.MirrorContents.VisitEntries}
+	for _, path := range paths {
+		if path != directory {
+			states = append(states, func(visit func(uint8, []byte) error) error {
+				other, _ := w.InspectState(path) // An unreadable state has no entries.
+				return other.Contents.VisitEntries(visit)
+			})
+		}
+	}
+	return states
 }
 
 // hasServedInPlaceOf reports whether a start during this boot archived a state at archivePath, and created current.

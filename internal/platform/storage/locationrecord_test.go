@@ -218,14 +218,6 @@ func TestStateOfAnotherIdentityNeedsAnAdoption(t *testing.T) {
 	host.openStore(IntactWithoutMirror)
 }
 
-func TestHostWithoutAWritableLocationDirectoryServes(t *testing.T) {
-	host := &testHost{t: t, options: createOptions(t)}
-	host.runScript("touch etc")
-	host.openStore(Fresh)
-	require.ErrorContains(t, host.store.Directories().GetRecordError(), "set location-dir")
-	host.requireSurvivesReboot()
-}
-
 func TestDamagedRecordIsNamedAndLosesNothing(t *testing.T) {
 	for content, message := range map[string]string{"": "unexpected end", `{"version":2}`: "version 2, expected 1"} {
 		host := startHost(t)
@@ -327,10 +319,17 @@ func TestEmptyDirectoryAtAnotherPathNeedsAReset(t *testing.T) {
 	host.requireOpenFails(provenance.ErrOtherState)
 }
 
-func TestLocationDirectoryOnATmpfsIsReported(t *testing.T) {
-	options := createMemoryOptions(crashfs.New(1))
-	options.LocationDirectory = crashfs.VolatileDirectory + "/secrets"
-	host := &testHost{t: t, options: options}
-	host.openStore(Fresh)
-	require.ErrorContains(t, host.store.Directories().GetRecordError(), "is on a tmpfs")
+func TestCopyAtAPreviousPathNeedsAnAdoptionAfterAReset(t *testing.T) {
+	host := startHost(t)
+	killStore(host.store)
+	host.runScript("cp -a data data2")
+	moved := *host
+	moved.options.DataDirectory += "2"
+	require.NoError(t, moved.adoptState())
+	moved.openStore(IntactWithoutMirror)
+	moved.saveEntries(1)
+	killStore(moved.store)
+	require.NoError(t, Reset(moved.options))
+	host.requireOpenFails(provenance.ErrOtherState)
+	moved.openStore(Fresh)
 }

@@ -149,3 +149,19 @@ func TestIdentityThatAnOlderReleaseHasCreatedOpens(t *testing.T) {
 	host.rebootMachine()
 	host.openStore(IntactWithoutMirror)
 }
+
+func TestMountRecordOfAPreviousPathDoesNotOverrideTheLocationRecord(t *testing.T) {
+	host, _, _ := upgradeWithMountRecord(t)
+	host.openStore(IntactWithoutMirror)
+	killStore(host.store)
+	previousPath := host.options.DataDirectory
+	host.runScript("cp -a data moved")
+	host.options.DataDirectory = filepath.Join(filepath.Dir(previousPath), "moved")
+	host.options.FileSystem = durableDirectories{}
+	require.NoError(t, host.adoptState())
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	host.rebootMachine()
+	host.options.DataDirectory = previousPath
+	host.requireOpenFails(provenance.ErrOtherState)
+}

@@ -39,6 +39,7 @@ func (s *Store) PollDataDirectory(ctx context.Context) {
 // checkDataDirectory writes to the disk only to repair it. readsContents makes it
 // check the state file even if its change time is as expected.
 func (s *Store) checkDataDirectory(readsContents bool) {
+	haveDisksChanged := s.writer.HaveMemberDisksChanged() // No commit waits for this read.
 	s.acquireWriter()
 	defer s.releaseWriter()
 	if s.getFailure() != nil {
@@ -48,7 +49,11 @@ func (s *Store) checkDataDirectory(readsContents bool) {
 	if readsContents {
 		w.log.changes.isSuspect = true
 	}
-	if err := w.ensureIntact(); err != nil {
+	repair := w.ensureIntact
+	if haveDisksChanged {
+		repair = w.repairDataDirectory // A removed disk keeps a copy, which the location record must not name.
+	}
+	if err := repair(); err != nil {
 		w.Logger.Error("cannot restore the data directory", "error", s.recordFailure(err))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 
 	"ringlet/internal/core/provenance"
 	"ringlet/internal/platform/storage/logformat"
@@ -109,7 +110,7 @@ func (w *writer) applyDecision(found statedir.Findings, decision provenance.Deci
 		return recoveredState{}, decision.Err
 	}
 	if err := w.RemoveTemporaryFiles(); err != nil {
-		return recoveredState{}, err
+		w.Logger.Warn("cannot remove the temporary files of an interrupted write", "error", err)
 	}
 	recovered := recoveredState{Recovery: Recovery{Cause: decision.Cause, Reason: decision.Reason}}
 	if decision.DiscardsVerification() {
@@ -182,7 +183,12 @@ func (w *writer) startWithoutMirror(
 		return nil
 	}
 	// A store that cannot write may only yield what is on the device.
-	if synced, err := w.inspectSyncedState(); err != nil || synced.Sequence != found.Data.Sequence {
+	synced, err := w.inspectSyncedState()
+	if errors.Is(err, syscall.EROFS) {
+		// A filesystem that an error has made read-only refuses the sync, but the marker follows only synced frames.
+		synced.Sequence, err = found.DataFiles.Marker.Sequence, nil
+	}
+	if err != nil || synced.Sequence != found.Data.Sequence {
 		return recovered.writeError
 	}
 	return w.rewriteMirror(recovered.state)

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -162,24 +160,6 @@ func TestBootWithATemporaryDiskThatHasALongerLogWaitsForTheDiskInUse(t *testing.
 	previous.unmountDisk()
 	temporary.mountDisk()
 	host.requireOpenNeedsDisk(previous)
-}
-
-func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
-	host, previous, current := replaceDisk(t, true)
-	killStore(host.store)
-	host.runAsOlderRelease(func() {
-		host.openStore(Intact)
-		host.saveEntries(1)
-	})
-	host.rebootMachine()
-	current.unmountDisk()
-	previous.mountDisk()
-	var violation error
-	if store, _, err := Open(host.options); err == nil {
-		killStore(store)
-		violation = errors.New("the replaced disk was opened")
-	}
-	knownbug.ExpectFailure(t, "N316", violation, "the replaced disk was opened")
 }
 
 func TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"ringlet/internal/platform/storage/statedir"
 )
 
-// Reset archives the state and removes the mirror and the location record, so that the next Open
+// Reset archives the state, removes the mirror and clears the location record, so that the next Open
 // reports Fresh. It fails with ErrLocked while the daemon runs, and with ErrUnmounted
 // while the recorded disk, whose state it would miss, is not mounted, unless Options.IsDiskLost.
 func Reset(options Options) error {
@@ -23,7 +23,7 @@ func Reset(options Options) error {
 		_, err = d.AbandonState(provenance.CauseReplaced, statedir.ResetReason)
 	}
 	if err == nil {
-		err = d.ForgetLocation() // Until the state is archived, the record must keep the daemon from running it.
+		err = d.ForgetState() // Until the state is archived, the record must keep the daemon from running it.
 	}
 	if err != nil {
 		return fmt.Errorf("storage: %w", err)

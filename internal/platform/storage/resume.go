@@ -14,11 +14,13 @@ import (
 // a new file unless the marker proves that the last frame was synced: that frame
 // may exist only in the page cache, after a failed fsync.
 func (w *writer) resumeState(data statedir.Inspection, state stateFrames) error {
-	if !data.Contents.HasTornTail && data.Marker.Sequence == data.Sequence && data.Sequence == state.tail.Sequence {
+	isSynced := !data.Contents.HasTornTail && data.Marker.Sequence == data.Sequence
+	hasMoved := w.HasLocationChanged()
+	if isSynced && data.Sequence == state.tail.Sequence && !hasMoved {
 		return w.reopenState(data)
 	}
 	err := w.rewriteState(state)
-	if w.log == nil && isDiskFull(err) {
+	if w.log == nil && isDiskFull(err) && !hasMoved {
 		inPlaceError := w.resumeInPlace(state.tail.Sequence)
 		if inPlaceError == nil {
 			return nil
@@ -30,7 +32,7 @@ func (w *writer) resumeState(data statedir.Inspection, state stateFrames) error 
 
 // inspectSyncedState inspects what the device holds of a usable state, and not the page cache.
 func (w *writer) inspectSyncedState() (statedir.Inspection, error) {
-	file, err := w.FileSystem.OpenFile(w.StatePath)
+	file, err := w.FileSystem.OpenReadOnly(w.StatePath)
 	if err != nil {
 		return statedir.Inspection{}, err
 	}

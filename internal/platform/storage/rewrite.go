@@ -35,6 +35,20 @@ func (s stateFrames) continueAt(sequence uint64) stateFrames {
 
 func (s stateFrames) joinEntries() []byte { return slices.Concat(s.snapshot.Entries, s.tail.Entries) }
 
+// replaceState is restoreState for a state with entries that are not yet durable.
+func (w *writer) replaceState(state stateFrames) error {
+	// A restart would find these entries, so they must not reach a copy whose record cannot be completed.
+	if w.log != nil && w.areFilesLinked() && w.IsRecordedCopy(w.marker) {
+		if err := w.outdateOtherCopies(state.snapshot.Entries); err != nil {
+			return err
+		}
+	}
+	if err := w.restoreState(state); err != nil {
+		return err
+	}
+	return w.outdateOtherCopies(state.snapshot.Entries)
+}
+
 // restoreState writes the state of an open store to the directory that is now at the configured path.
 func (w *writer) restoreState(state stateFrames) error {
 	if err := w.RelockDataDirectory(); err != nil {
@@ -81,7 +95,7 @@ func (w *writer) rewriteState(state stateFrames) error {
 	if err != nil {
 		return err
 	}
-	current, err := w.EnsureMarker(markers, state.id)
+	current, err := w.EnsureMarker(markers, state.id, w.isAdopting || w.HasLocationChanged())
 	if err != nil {
 		return err
 	}
@@ -98,6 +112,8 @@ func (w *writer) rewriteState(state stateFrames) error {
 	}
 	if err == nil {
 		err = w.replaceStateFile(log)
+	} else if !slices.Contains(markers, current) {
+		err = errors.Join(err, w.RemoveIfPresent(current.Path)) // Each start without a state would leave another one.
 	}
 	if err != nil {
 		w.discardFile(log.frameFile)
@@ -155,9 +171,9 @@ func (w *writer) replaceStateFile(log *logFile) error {
 
 // outdateOtherCopies must precede the acknowledgement of entries. If one of them is a local entry,
 // it keeps every copy that the present one has replaced from being opened again.
-func (w *writer) outdateOtherCopies(entries []byte) {
+func (w *writer) outdateOtherCopies(entries []byte) error {
 	if len(w.previousFiles) == 0 && !w.IsRecordPending() {
-		return
+		return nil
 	}
 	areReplicated := w.isReplicatedEntry != nil
 	err := logformat.VisitEntries(entries, func(kind uint8, _ []byte) error {
@@ -165,13 +181,16 @@ func (w *writer) outdateOtherCopies(entries []byte) {
 		return nil
 	})
 	if len(entries) == 0 || (areReplicated && err == nil) {
-		return
+		return nil
 	}
-	w.OutdateOtherCopies(w.marker.Sequence)
+	if err := w.OutdateOtherCopies(w.marker.Sequence); err != nil {
+		return err
+	}
 	for _, file := range w.previousFiles {
 		w.closeSuperseded(file, w.log.header.StateID)
 	}
 	w.previousFiles = nil
+	return nil
 }
 
 // closeSuperseded closes a file that a durable newer one has replaced. If it holds

@@ -155,10 +155,9 @@ func (s *Store) recoverFromFailure(snapshot *Snapshot) error {
 	}
 
 	state := logformat.Frame{Sequence: sequence, Entries: append(snapshot.state.Entries, tail...)}
-	if err := s.writer.restoreState(stateFrames{id: s.stateID, snapshot: state, tail: logformat.Frame{Sequence: sequence}}); err != nil {
+	if err := s.writer.replaceState(stateFrames{id: s.stateID, snapshot: state, tail: logformat.Frame{Sequence: sequence}}); err != nil {
 		return err
 	}
-	s.writer.outdateOtherCopies(state.Entries)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -63,7 +63,9 @@ func (w *writer) commitFrame(frame logformat.Frame) error {
 	if err := w.ensureIntact(); err != nil {
 		return err
 	}
-	w.outdateOtherCopies(frame.Entries)
+	if err := w.outdateOtherCopies(frame.Entries); err != nil {
+		return err
+	}
 	isIntact := true
 	for _, log := range [...]*logFile{w.log, w.successor} {
 		if log == nil {

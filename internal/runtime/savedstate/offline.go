@@ -26,8 +26,8 @@ func Adopt(options storage.Options) error {
 		return err
 	}
 	defer adoption.Close()
-	for _, later := range adoption.Later {
-		if node.HasSavedIdentityEnded(adoption.Adopted, later) {
+	for _, other := range adoption.Others {
+		if node.HasSavedIdentityEnded(adoption.Adopted, other) {
 			return errors.New("cannot adopt the state: a reclaim or a recovery has ended its identity, so other " +
 				"hosts may hold its addresses; start the daemon without it, and recreate its containers")
 		}
@@ -36,6 +36,12 @@ func Adopt(options storage.Options) error {
 		if err := checkUnneeded(replaced.Replay); err != nil {
 			return fmt.Errorf("cannot replace the state that has served with data-dir %s: %w", replaced.DataDirectory,
 				err)
+		}
+	}
+	// The identity may have ended without a trace on this host, and the time of last-alive may be its successor's.
+	if adoption.IsRevival {
+		if err := adoption.WriteFile(longDowntimeFileName, nil); err != nil {
+			return err
 		}
 	}
 	return adoption.Commit()

@@ -63,8 +63,5 @@ func (s *State) AddNotices(overview *api.Overview) {
 				"containers are gone, or, after a deliberate move, stop the daemon and run `ringlet adopt-state`",
 			s.recovery.Path, s.recovery.Reason))
 	}
-	if err := s.Directories().GetRecordError(); err != nil {
-		overview.Notices = append(overview.Notices, err.Error())
-	}
 	s.slowSyncs.addNotice(overview, s.dataDirectory)
 }

@@ -141,6 +141,9 @@ func (s *FileSystem) OpenFile(path string) (filesystem.File, error) {
 	return &file{system: s, inode: s.inodes[inodeNumber], path: path}, nil
 }
 
+// OpenReadOnly implements filesystem.FileSystem.
+func (s *FileSystem) OpenReadOnly(path string) (filesystem.File, error) { return s.OpenFile(path) }
+
 // CreateDirectory implements filesystem.FileSystem.
 func (s *FileSystem) CreateDirectory(path string) error {
 	s.mutex.Lock()

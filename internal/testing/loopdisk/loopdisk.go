@@ -43,6 +43,20 @@ func Mount(t *testing.T) *Disk {
 	return disk
 }
 
+// MountCopy mounts a block-level copy of the disk, which has the same inodes and birth times.
+func (d *Disk) MountCopy() *Disk {
+	copied := &Disk{t: d.t, imagePath: d.imagePath + "-copy", MountPoint: d.MountPoint + "-copy"}
+	require.NoError(d.t, os.Mkdir(copied.MountPoint, 0o700))
+	thaw := d.FreezeWrites()
+	output, err := exec.CommandContext(d.t.Context(), "cp", "--sparse=always", d.imagePath, copied.imagePath).CombinedOutput()
+	thaw()
+	require.NoError(d.t, err, string(output))
+	output, err = copied.mountImage()
+	require.NoError(d.t, err, string(output))
+	d.t.Cleanup(copied.unmountImage)
+	return copied
+}
+
 // mountImage disables periodic journal commits, so that only a sync saves metadata.
 func (d *Disk) mountImage() ([]byte, error) {
 	return exec.CommandContext(d.t.Context(), "mount", "-o", "loop,commit=600", d.imagePath, d.MountPoint).CombinedOutput()

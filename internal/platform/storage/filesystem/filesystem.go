@@ -52,6 +52,8 @@ type FileSystem interface {
 	ReserveInodes(directory string) (release func())
 	// OpenFile opens an existing file for reading and writing.
 	OpenFile(path string) (File, error)
+	// OpenReadOnly opens an existing file without write access, which a read-only filesystem permits.
+	OpenReadOnly(path string) (File, error)
 	// ReadFile returns the contents of a file. It needs no write access.
 	ReadFile(path string) ([]byte, error)
 	// CreateDirectory durably creates path and its missing parents.
@@ -62,6 +64,7 @@ type FileSystem interface {
 	SyncDirectory(path string) error
 	// LockDirectory takes an exclusive lock that ends with Close or with the
 	// process. It fails with syscall.EWOULDBLOCK if the lock is held.
+	// Users who cannot write to path lose the permission to list it, which suffices to take the lock.
 	LockDirectory(path string) (io.Closer, error)
 	// ResolvePath returns the absolute path without symbolic links.
 	ResolvePath(path string) (string, error)
@@ -70,9 +73,8 @@ type FileSystem interface {
 	FindMountPoint(path string) (string, error)
 	// IsTmpfs reports whether path, or its nearest existing parent, is on a tmpfs.
 	IsTmpfs(path string) bool
-	// ReadDiskSerial returns ATTRIBUTE=SERIAL for the disk that holds directory, or
-	// its nearest existing parent. It is empty for a device without a serial, such as
-	// a logical volume, whose disks can be replaced while it stays the same.
+	// ReadDiskSerial returns a line ATTRIBUTE=SERIAL for each disk that holds directory, or its nearest existing
+	// parent, and has a serial. The lines are sorted. Those of Btrfs or a stacked device start with MemberPrefix.
 	ReadDiskSerial(directory string) string
 	// ReadFileID returns the identity of a file or directory.
 	ReadFileID(path string) (FileID, error)

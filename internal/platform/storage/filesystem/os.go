@@ -25,6 +25,11 @@ func (OS) OpenFile(path string) (File, error) {
 	return openFile(path, os.O_RDWR)
 }
 
+// OpenReadOnly implements FileSystem.
+func (OS) OpenReadOnly(path string) (File, error) {
+	return openFile(path, os.O_RDONLY)
+}
+
 func openFile(path string, flags int) (File, error) {
 	file, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
@@ -77,11 +82,24 @@ func (OS) LockDirectory(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	restrictListing(directory)
 	err = runSyscall("flock", path, func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directoryLock{directory}, nil
+}
+
+// restrictListing removes the read permission of the group and of others, unless they also have write permission.
+// It ignores errors, because the filesystem may be read-only, or another user may own directory.
+func restrictListing(directory *os.File) {
+	var status unix.Stat_t
+	if unix.Fstat(int(directory.Fd()), &status) != nil {
+		return
+	}
+	if readBits := status.Mode & 0o044 &^ (status.Mode << 1); readBits != 0 {
+		_ = unix.Fchmod(int(directory.Fd()), status.Mode&^readBits)
+	}
 }
 
 type directoryLock struct{ directory *os.File }

@@ -4,10 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+// MemberPrefix marks the serial of a disk under Btrfs or a stacked device (LVM, LUKS, MD, multipath).
+// Such a disk can be added or removed while the filesystem is mounted.
+const MemberPrefix = "member/"
 
 // serialAttributes are the sysfs attributes of virtio, of NVMe and of SCSI disks.
 var serialAttributes = []string{"serial", "device/serial", "device/wwid"}
@@ -18,18 +24,68 @@ func (OS) ReadDiskSerial(directory string) string {
 	for unix.Stat(directory, &status) != nil && directory != filepath.Dir(directory) {
 		directory = filepath.Dir(directory)
 	}
-	return readDeviceSerial(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
+	return readSysfsSerial("/sys", status.Dev, readBtrfsUUID(directory))
 }
 
-func readDeviceSerial(device string) string {
+// readSysfsSerial is ReadDiskSerial for the filesystem on device. A Btrfs filesystem
+// has an anonymous device number, so btrfsUUID identifies it, unless that is empty.
+func readSysfsSerial(sysfs string, device uint64, btrfsUUID string) string {
+	serials := listSerials(sysfs, fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)), "")
+	if btrfsUUID != "" {
+		serials = listMemberSerials(sysfs, filepath.Join(sysfs, "fs/btrfs", btrfsUUID, "devices"))
+	}
+	slices.Sort(serials)
+	return strings.Join(slices.Compact(serials), "\n")
+}
+
+// listSerials returns prefix+ATTRIBUTE=SERIAL for the device MAJOR:MINOR, or else the serials of its members.
+func listSerials(sysfs, deviceNumber, prefix string) []string {
+	device := filepath.Join(sysfs, "dev/block", deviceNumber)
 	if _, err := os.Stat(device + "/partition"); err == nil {
 		device += "/.." // The kernel follows the symbolic link first, so the path must not be cleaned.
 	}
 	for _, attribute := range serialAttributes {
-		content, _ := os.ReadFile(device + "/" + attribute) // A disk has at most some of the attributes.
-		if serial := strings.ToLower(strings.TrimSpace(string(content))); serial != "" {
-			return attribute + "=" + serial
+		if serial := strings.ToLower(readAttribute(device + "/" + attribute)); serial != "" {
+			return []string{prefix + attribute + "=" + serial}
 		}
 	}
-	return ""
+	return listMemberSerials(sysfs, device+"/slaves")
+}
+
+// listMemberSerials returns the serials of the devices that have a link in directory.
+func listMemberSerials(sysfs, directory string) (serials []string) {
+	members, _ := os.ReadDir(directory) // A plain disk has none.
+	for _, member := range members {
+		if deviceNumber := readAttribute(directory + "/" + member.Name() + "/dev"); deviceNumber != "" {
+			serials = append(serials, listSerials(sysfs, deviceNumber, MemberPrefix)...)
+		}
+	}
+	return serials
+}
+
+// readAttribute returns "" for an attribute that the device lacks.
+func readAttribute(path string) string {
+	content, _ := os.ReadFile(path)
+	return strings.TrimSpace(string(content))
+}
+
+// readBtrfsUUID returns "" unless directory is on Btrfs.
+func readBtrfsUUID(directory string) string {
+	// BTRFS_IOC_FS_INFO fills a struct btrfs_ioctl_fs_info_args of 1,024 bytes, which has the UUID at offset 16.
+	// Its direction bits are those of FS_IOC_GETFLAGS, and differ between architectures.
+	const fsInfoRequest = unix.FS_IOC_GETFLAGS&0xe000_0000 | 1024<<16 | 0x94<<8 | 31
+	var status unix.Statfs_t
+	if unix.Statfs(directory, &status) != nil || uint32(status.Type) != unix.BTRFS_SUPER_MAGIC {
+		return ""
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return ""
+	}
+	defer Close(file)
+	var info [1024]byte
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), fsInfoRequest, uintptr(unsafe.Pointer(&info))); errno != 0 {
+		return ""
+	}
+	return fmt.Sprintf("%x-%x-%x-%x-%x", info[16:20], info[20:22], info[22:24], info[24:26], info[26:32])
 }

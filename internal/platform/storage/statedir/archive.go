@@ -30,11 +30,13 @@ type archive struct {
 }
 
 // listArchives returns the archives, oldest first.
-func (d *Directories) listArchives() ([]archive, error) {
-	names, err := d.FileSystem.ListDirectory(d.DataDirectory)
+func (d *Directories) listArchives() ([]archive, error) { return d.listArchivesIn(d.DataDirectory) }
+
+func (d *Directories) listArchivesIn(dataDirectory string) ([]archive, error) {
+	names, err := d.FileSystem.ListDirectory(dataDirectory)
 	var archives []archive
 	for _, name := range names {
-		found := archive{path: filepath.Join(d.DataDirectory, name)}
+		found := archive{path: filepath.Join(dataDirectory, name)}
 		if _, err := fmt.Sscanf(name, archiveNameFormat, &found.number, &found.cause); err == nil {
 			archives = append(archives, found)
 		}

@@ -70,17 +70,14 @@ func (d *Directories) IsFromCurrentBoot(archivePath string) bool {
 	return err == nil && string(bootID) == d.Machine.BootID
 }
 
-// ListLaterDirectories returns the archives after the one at archivePath, and the data directory.
-func (d *Directories) ListLaterDirectories(archivePath string) ([]string, error) {
-	archives, err := d.listArchives()
-	paths := []string{d.DataDirectory}
-	for _, candidate := range slices.Backward(archives) {
-		if candidate.path == archivePath {
-			break
-		}
+// ListStateDirectories returns dataDirectory and its archives. Unreadable archives are omitted.
+func (d *Directories) ListStateDirectories(dataDirectory string) []string {
+	archives, _ := d.listArchivesIn(dataDirectory)
+	paths := []string{dataDirectory}
+	for _, candidate := range archives {
 		paths = append(paths, candidate.path)
 	}
-	return paths, err
+	return paths
 }
 
 // SupersedeArchive keeps SelectArchive from returning archivePath for an empty name.

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -61,6 +62,8 @@ type Directories struct {
 	lockedDirectoryID filesystem.FileID
 	manifest          manifestFile
 	record            recordFile
+	// diskSerial is the serial that RecordDiskSerial has last recorded, or nil.
+	diskSerial atomic.Pointer[string]
 }
 
 // Lock creates and locks the directories, and reads the runtime manifest and the location record.
@@ -192,7 +195,7 @@ func (d *Directories) WriteFile(path string, content []byte) error {
 
 // readStateFile is ReadContents for the file at path.
 func (d *Directories) readStateFile(path string) ([]byte, error) {
-	file, err := d.FileSystem.OpenFile(path)
+	file, err := d.FileSystem.OpenReadOnly(path)
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ type Inspection struct {
 	IsFileMissing bool
 	// Contents is the valid part of the state file.
 	Contents logformat.Contents
-	// Marker is the newest marker of the state in Contents.
+	// Marker is that of the state in Contents.
 	Marker  Marker
 	markers []Marker
 }
@@ -35,11 +35,12 @@ func (d *Directories) InspectState(directory string) (result Inspection, err err
 		result.Contents, err = logformat.Parse(data)
 	}
 	header := result.Contents.Header
-	result.Marker, _ = findNewestMarker(result.markers, header.StateID)
+	newest, _ := findNewestMarker(result.markers, header.StateID)
+	result.Marker = findBoundMarker(result.markers, header)
 	result.Copy = provenance.Copy{
 		StateID: header.StateID, Sequence: result.Contents.State.Sequence,
 		// A power loss can leave the marker behind, but only the last frame can be unacknowledged.
-		AcknowledgedSequence: max(result.Marker.Sequence, result.Contents.PreviousSequence),
+		AcknowledgedSequence: max(newest.Sequence, result.Contents.PreviousSequence),
 		MarkerBirth:          result.Marker.FileID.Birth, SourceMarkerBirth: header.Binding.MarkerBirth,
 	}
 	switch {
@@ -53,10 +54,10 @@ func (d *Directories) InspectState(directory string) (result Inspection, err err
 		result.Cause, result.Reason = provenance.CauseCorrupt, err.Error()
 	case err != nil:
 		return result, fmt.Errorf("read %s: %w", path, err)
-	case result.Sequence < result.Marker.Sequence:
+	case result.Sequence < newest.Sequence:
 		result.Cause = provenance.CauseStale
 		result.Reason = fmt.Sprintf("the state file ends at sequence %d but sequence %d was acknowledged: "+
-			"it is an older copy or has lost its end", result.Sequence, result.Marker.Sequence)
+			"it is an older copy or has lost its end", result.Sequence, newest.Sequence)
 	case header.Binding == logformat.SupersededBinding:
 		result.Cause = provenance.CauseStale
 		result.Reason = "the state file is an older copy: the daemon has since replaced it with another file"

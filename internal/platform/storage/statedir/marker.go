@@ -3,6 +3,7 @@ package statedir
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -70,10 +71,32 @@ func (d *Directories) AdvanceMarker(current *Marker, sequence uint64) error {
 	return nil
 }
 
-// EnsureMarker returns the newest marker of stateID, and creates one if there
-// is none. Reuse keeps the old state file valid until a new one replaces it.
-func (d *Directories) EnsureMarker(markers []Marker, stateID uint64) (Marker, error) {
-	if newest, found := findNewestMarker(markers, stateID); found {
+// findBoundMarker returns the marker to which header refers, or else the newest one of its state.
+// The two differ between the installation of a state file with a new marker and the removal of the previous one.
+func findBoundMarker(markers []Marker, header logformat.Header) Marker {
+	for _, candidate := range markers {
+		if candidate.StateID == header.StateID && candidate.FileID.Inode == header.Binding.MarkerInode &&
+			candidate.FileID.Birth == header.Binding.MarkerBirth {
+			return candidate
+		}
+	}
+	newest, _ := findNewestMarker(markers, header.StateID)
+	return newest
+}
+
+// EnsureMarker returns the marker for a new state file of stateID, and creates one if necessary. If isNewCopy,
+// it takes only one that has never advanced, so that the location record tells the copy from its block-level copies.
+// The other markers stay, and keep the old state file valid until the new one replaces it.
+func (d *Directories) EnsureMarker(markers []Marker, stateID uint64, isNewCopy bool) (Marker, error) {
+	candidates := slices.DeleteFunc(slices.Clone(markers), func(candidate Marker) bool {
+		return candidate.StateID != stateID || (isNewCopy && candidate.Sequence > 0)
+	})
+	for _, candidate := range candidates {
+		if d.IsRecordedCopy(candidate) && candidate.FileID.Birth != 0 {
+			return candidate, nil
+		}
+	}
+	if newest, found := findNewestMarker(candidates, stateID); found {
 		return newest, nil
 	}
 	created := Marker{StateID: stateID, Path: d.formatMarkerPath(stateID, 0)}

@@ -61,18 +61,18 @@ func (d *Directories) removeLegacyProgress() error {
 	return d.RemoveIfPresent(d.getLegacyProgressPath())
 }
 
-// importLegacyRecord prefers a side file to the location record if they name different copies.
-// RecordCopy removes such a file, so an older release has written it since.
+// importLegacyRecord uses a side file until the host has a location record. Afterwards a side file proves nothing,
+// because it stays behind when the state moves to another path.
 func (d *Directories) importLegacyRecord() error {
+	if d.record.saved != (provenance.Record{}) {
+		return nil
+	}
 	current, err := d.readLocation()
 	if err != nil {
 		return err
 	}
-	for _, legacy := range d.readLegacyRecords(current) {
-		if !isSameCopy(legacy.Record, d.record.saved) {
-			d.record.value, d.record.sourcePath = legacy.Record, legacy.path
-			break
-		}
+	if records := d.readLegacyRecords(current); len(records) > 0 {
+		d.record.value, d.record.sourcePath = records[0].Record, records[0].path
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ func (d *Directories) Observe() (Findings, error) {
 	if path := found.Record.ResolvedPath; path != "" && path != found.Location.ResolvedPath {
 		found.RecordedFiles, _ = d.InspectState(path) // An unreadable state shows nothing.
 		found.Recorded = found.RecordedFiles.Copy
+		mountPoint, _ := d.FileSystem.FindMountPoint(path) // After an error, this is the path that has failed.
+		found.RecordedLocation = provenance.Location{ResolvedPath: path, MountPoint: mountPoint}
 	}
 	mirror, origin, err := d.readMirror(found.Location)
 	// A reset that ran with another runtime directory has left this mirror.
@@ -49,7 +51,7 @@ func (d *Directories) ObserveRunning(running logformat.Contents) (Findings, erro
 
 // observeData returns all findings but the mirror. After an error, only DataFiles and Data are incomplete.
 func (d *Directories) observeData() (found Findings, err error) {
-	found.Usage = d.GetUsage()
+	found.Usage, found.DiskHash = d.GetUsage(), hashIdentifier(d.readCurrentSerial())
 	found.Record, found.RecordPath, found.RecordError = d.record.value, d.record.sourcePath, d.record.readError
 	if found.Location, err = d.readLocation(); err == nil {
 		found.DataFiles, err = d.InspectState(d.DataDirectory)

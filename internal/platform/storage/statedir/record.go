@@ -1,17 +1,19 @@
 package statedir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/zeebo/xxh3"
 
 	"ringlet/internal/core/provenance"
+	"ringlet/internal/platform/storage/filesystem"
+	"ringlet/internal/platform/storage/logformat"
 )
 
 const (
@@ -20,6 +22,10 @@ const (
 	recordNameFormat = "ringlet-location-%016x.json"
 	recordVersion    = 1
 )
+
+// ErrUnrecorded reports a failed write of the location record.
+var ErrUnrecorded = errors.New("cannot write the location record, without which a boot could run an earlier copy " +
+	"of the state; location-dir must be a writable directory on the root filesystem")
 
 // encodedRecord is the content of the location record's file.
 type encodedRecord struct {
@@ -33,8 +39,8 @@ type recordFile struct {
 	// value is the record in effect, and saved the content of the file at path.
 	value, saved provenance.Record
 	readError    error
-	// writeError is nil until a write has failed.
-	writeError atomic.Pointer[error]
+	// needsWrite means that the disk may hold another record than saved, because a write or a sync has failed.
+	needsWrite bool
 }
 
 func (d *Directories) loadRecord() error {
@@ -46,6 +52,10 @@ func (d *Directories) loadRecord() error {
 		name := fmt.Sprintf(recordNameFormat, xxh3.HashString(d.Machine.MachineID+"\n"+runtimePath))
 		d.record.path = filepath.Join(d.LocationDirectory, name)
 		d.record.saved, d.record.readError = d.readRecord(d.record.path)
+		// The previous process may have died before its sync. On a read-only filesystem, no write could repair that.
+		if err := d.syncRecord(); err != nil && !errors.Is(err, syscall.EROFS) {
+			d.record.needsWrite = true
+		}
 	}
 	d.record.value, d.record.sourcePath = d.record.saved, d.record.path
 	return d.importLegacyRecord()
@@ -91,16 +101,16 @@ func (d *Directories) RecordCopy(marker Marker, sequence uint64, isAdopted bool)
 		d.record.value = provenance.Record{}
 		return nil
 	}
-	if !current.IsTmpfs && d.record.path != "" && d.FileSystem.IsTmpfs(d.LocationDirectory) {
-		d.reportRecordError(fmt.Errorf("%s is on a tmpfs", d.LocationDirectory))
-	}
-	record := d.record.value.NameCopy(current, marker.StateID, marker.FileID.Birth, sequence)
+	diskHash := hashIdentifier(d.readCurrentSerial())
+	record := d.record.value.NameCopy(current, diskHash, marker.StateID, marker.FileID.Birth, sequence)
 	if isAdopted {
 		record = record.MarkAdopted(sequence)
 	}
 	// Only the daemon creates the record, because a command may have been given other settings.
 	if !isAdopted || d.record.saved != (provenance.Record{}) {
-		d.saveRecord(record)
+		if err := d.saveRecord(record); err != nil {
+			return err
+		}
 	}
 	if err = d.removeLegacyRecords(record); err != nil && !isAdopted {
 		d.Logger.Warn("cannot remove an outdated mount record; delete it", "error", err)
@@ -109,60 +119,91 @@ func (d *Directories) RecordCopy(marker Marker, sequence uint64, isAdopted bool)
 	return err
 }
 
+// IsRecordedCopy reports whether the location record names the copy beside marker.
+func (d *Directories) IsRecordedCopy(marker Marker) bool {
+	return d.record.value.StateID == marker.StateID && d.record.value.MarkerBirth == marker.FileID.Birth
+}
+
 // IsRecordPending reports whether OutdateOtherCopies must precede the next local entry.
 func (d *Directories) IsRecordPending() bool { return d.record.value.IsPending }
 
 // OutdateOtherCopies records that the copy in use has a local entry after sequence.
-func (d *Directories) OutdateOtherCopies(sequence uint64) {
-	if d.IsRecordPending() {
-		d.saveRecord(d.record.value.OutdateOtherCopies(sequence))
+func (d *Directories) OutdateOtherCopies(sequence uint64) error {
+	if !d.IsRecordPending() {
+		return nil
 	}
+	return d.saveRecord(d.record.value.OutdateOtherCopies(sequence))
 }
 
-// saveRecord does not fail, because a host without a writable root filesystem must still allocate.
-func (d *Directories) saveRecord(record provenance.Record) {
-	d.record.value, d.record.readError = record, nil
-	if d.record.path == "" || record == d.record.saved {
-		return
-	}
-	content, err := json.Marshal(encodedRecord{recordVersion, record})
-	if err = errors.Join(err, d.FileSystem.CreateDirectory(d.LocationDirectory)); err == nil {
-		err = d.WriteFile(d.record.path, append(content, '\n'))
-	}
-	if err == nil {
+// saveRecord puts record into effect once it is durable.
+func (d *Directories) saveRecord(record provenance.Record) error {
+	if d.record.path != "" && (record != d.record.saved || d.record.needsWrite) {
+		err := d.writeRecord(record)
+		if d.record.needsWrite = err != nil; err != nil {
+			return fmt.Errorf("%w: %w", ErrUnrecorded, err)
+		}
 		d.record.saved = record
-	} else if record.StateID != d.record.saved.StateID {
-		// The record of another state would refuse this one after a reboot. A full disk permits the removal.
-		err = errors.Join(err, d.removeDurably(d.record.path))
 	}
-	if err != nil {
-		d.reportRecordError(err)
-	}
-}
-
-func (d *Directories) reportRecordError(cause error) {
-	err := fmt.Errorf("cannot keep the location record, so a boot may not wait for the data directory's disk; "+
-		"set location-dir to a writable directory on the root filesystem, and restart the daemon: %w", cause)
-	d.Logger.Warn(err.Error())
-	d.record.writeError.Store(&err)
-}
-
-// GetRecordError returns the reason why the location record may not be current, or nil. It is safe for concurrent use.
-func (d *Directories) GetRecordError() error {
-	if err := d.record.writeError.Load(); err != nil {
-		return *err
-	}
+	d.record.value, d.record.readError = record, nil
 	return nil
 }
 
-// ForgetLocation lets the next start accept any data directory.
-func (d *Directories) ForgetLocation() error {
+// writeRecord pads the file to one sector. A full disk then still permits an overwrite, which a power loss cannot tear.
+func (d *Directories) writeRecord(record provenance.Record) error {
+	encoded, err := json.Marshal(encodedRecord{recordVersion, record})
+	if err = errors.Join(err, d.FileSystem.CreateDirectory(d.LocationDirectory)); err != nil {
+		return err
+	}
+	content := append(encoded, bytes.Repeat([]byte(" "), max(0, logformat.SectorSize-1-len(encoded)))...)
+	content = append(content, '\n')
+	err = d.WriteFile(d.record.path, content)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if d.overwriteRecord(content) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// overwriteRecord durably replaces the content of the record's file, if both it and content are one sector long.
+func (d *Directories) overwriteRecord(content []byte) error {
+	file, err := d.FileSystem.OpenFile(d.record.path)
+	if err != nil {
+		return err
+	}
+	defer filesystem.Close(file)
+	if size, err := file.Size(); err != nil || size != logformat.SectorSize || len(content) != logformat.SectorSize {
+		return errors.Join(errors.ErrUnsupported, err)
+	}
+	if _, err := file.WriteAt(content, 0); err != nil {
+		return err
+	}
+	return d.syncRecord()
+}
+
+// syncRecord makes the content and the name of the record's file durable.
+func (d *Directories) syncRecord() error {
+	file, err := d.FileSystem.OpenReadOnly(d.record.path)
+	if err != nil {
+		return err
+	}
+	defer filesystem.Close(file)
+	return errors.Join(file.SyncData(), d.FileSystem.SyncDirectory(d.LocationDirectory))
+}
+
+// ForgetState lets the next start create a state in any data directory. The record stays, without a state,
+// so that a copy in another directory still needs an adoption.
+func (d *Directories) ForgetState() error {
 	err := errors.Join(d.RemoveIfPresent(d.getManifestPath()), d.removeLegacyManifest(),
 		d.removeLegacyRecords(provenance.Record{}))
 	if d.record.saved == (provenance.Record{}) && d.record.readError == nil {
 		return err
 	}
-	return errors.Join(err, d.removeDurably(d.record.path))
+	current, locationErr := d.readLocation()
+	if err = errors.Join(err, locationErr); locationErr != nil {
+		return err
+	}
+	return errors.Join(err, d.saveRecord(provenance.Record{ResolvedPath: current.ResolvedPath, DirectoryBirth: current.Birth}))
 }
 
 func (d *Directories) removeDurably(path string) error {

@@ -72,6 +72,10 @@ func newHost(cluster *Cluster, location topology.Host, seeds []string) *Host {
 		"runtime-dir": host.RuntimeDirectory,
 		"fence-hook":  cluster.inventory.HookPath(),
 	}
+	// The default is beside the key, in the work directory, which may be a tmpfs.
+	if filepath.Dir(config.DataRoot) != config.WorkDirectory {
+		host.Flags["location-dir"] = filepath.Join(config.DataRoot, "location")
+	}
 	return host
 }
 
