@@ -76,18 +76,19 @@ func TestAdoptStateRefusesAReclaimedIdentity(t *testing.T) {
 	require.ErrorContains(t, savedstate.Adopt(options), "has ended its identity")
 }
 
-// The identity may have been reclaimed while the daemon was stopped, which no file of the host would show.
-func TestRevivedIdentityAllocatesNothingUntilAConfirmation(t *testing.T) {
+// The machine may have been destroyed, and its identity reclaimed, which no file on its data disk would show.
+func TestAdoptedStateAllocatesNothingUntilAConfirmation(t *testing.T) {
 	t.Parallel()
 	hosts := daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
 	host := hosts[2]
 	expected := map[string]netip.Addr{"web-1": host.MustAllocate("web-1")}
-	startOnCopy(t, host)
-	leaveCluster(t, host)
-	hosts[0].Stop()
-	hosts[1].Stop()
-	host.Config.Storage.ArchiveName = "set-aside-000001-moved"
-	require.NoError(t, savedstate.Adopt(host.Config.Storage))
+	for _, stopped := range hosts {
+		stopped.Stop()
+	}
+	options := &host.Config.Storage
+	require.NoError(t, os.Rename(options.DataDirectory, options.DataDirectory+"-moved"))
+	options.DataDirectory += "-moved"
+	require.NoError(t, savedstate.Adopt(*options))
 	overview := host.Start().WaitUntil("the verification ends", func(overview api.Overview) bool {
 		return overview.State != string(node.Verifying)
 	})

@@ -14,4 +14,4 @@
 
 **Cost.** The command reads those logs once more.
 
-**The remainder is fixed.** The revived identity served while cut off only because `last-alive` was recent, but its successor had touched that file. An adoption that brings back an earlier identity now marks the downtime as long, so the host returns no address until a peer or `confirm-state` confirms it. Test: `TestRevivedIdentityAllocatesNothingUntilAConfirmation`, and the mutation `revived-identity-serves-unconfirmed`. The cost is that wait. A plain move does not have it.
+**The remainder is fixed.** The adopted identity served while cut off only because `last-alive` was recent. But its successor, or a plain `cp`, may have touched that file, and a machine that was destroyed a minute ago can already be reclaimed. Every adoption now marks the downtime as long, so the host returns no address until a peer or `confirm-state` confirms it. A first version did so only if the host had used another identity since, and missed a data disk that moves to a replacement machine. Test: `TestAdoptedStateAllocatesNothingUntilAConfirmation`, and the mutation `adopted-state-serves-unconfirmed`. The cost is that wait, which only a host that is cut off notices.

@@ -24,6 +24,8 @@ func (f *fixture) installImage(host *cluster.Host, source string) {
 	require.NoError(f.t, cluster.ReplaceDirectory(host.DataDirectory, source))
 	_, err := host.RunCommand(f.newContext(), "adopt-state", "--data-dir", host.DataDirectory)
 	require.NoError(f.t, err)
+	// An image has no trace of the adoption, so it can pass as a recent one.
+	require.NoError(f.t, os.Remove(filepath.Join(host.DataDirectory, "long-downtime")))
 	f.forgetContainers(host)
 }
 

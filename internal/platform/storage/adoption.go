@@ -23,8 +23,6 @@ type Adoption struct {
 	// Others holds every other state that the host can find: in the mirror, and in the data directory,
 	// the recorded directory and their archives.
 	Others []ReplayFunc
-	// IsRevival means that the host has used another identity since it used Adopted.
-	IsRevival bool
 
 	writer *writer
 	// steps are the changes that Commit makes, in order.
@@ -143,8 +141,6 @@ func (a *Adoption) selectState(found statedir.Findings, candidate statedir.Inspe
 		return fmt.Errorf("cannot adopt the state in %s: %w", directory, err)
 	}
 	a.Adopted, a.Others = candidate.Contents.VisitEntries, w.listOtherStates(found, directory)
-	a.IsRevival = directory != w.DataDirectory ||
-		(found.Record != provenance.Record{} && found.Record.StateID != candidate.StateID)
 	if recorded.StateID != candidate.StateID && recorded.Sequence > 0 {
 		a.Replaced = append(a.Replaced, ReplacedState{recorded.Contents.VisitEntries, found.Record.ResolvedPath})
 	}

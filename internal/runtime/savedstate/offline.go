@@ -38,8 +38,9 @@ func Adopt(options storage.Options) error {
 				err)
 		}
 	}
-	// The identity may have ended without a trace on this host, and the time of last-alive may be its successor's.
-	if adoption.IsRevival {
+	// The identity may have ended without a trace on this host, as when its machine was destroyed. A recent
+	// last-alive proves nothing either: a copy or a later identity may have set its time.
+	if adoption.Adopted != nil {
 		if err := adoption.WriteFile(longDowntimeFileName, nil); err != nil {
 			return err
 		}

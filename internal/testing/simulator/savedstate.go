@@ -191,6 +191,7 @@ func (h *Host) AdoptState() error {
 	}
 	h.Tracef("state adopted")
 	h.files.sequenceLag = 0
+	h.AgeDisk()
 	h.installState()
 	h.files.record = h.files.record.MarkAdopted(h.getSequence())
 	return nil

@@ -45,6 +45,9 @@ func TestOnlyTheLatestCopyServesAfterRandomMoves(t *testing.T) {
 				earlierDisks = append(earlierDisks, moved.SwapDisk(moved.CopyDisk(drawPathSuffix(), s.Random.IntN(2) == 0)))
 				s.NoError(moved.AdoptState())
 				moved.Start()
+				s.RunFor(10 * time.Second)
+				s.False(moved.IsServing())
+				moved.ConfirmState()
 				s.waitUntil("the host serves", moved.IsServing)
 			}
 			s.Equal(1, moved.AllocateMany(1))
