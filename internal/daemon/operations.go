@@ -59,17 +59,28 @@ func (i *instance) drainHost(request api.DrainRequest) (api.DrainResult, error) 
 
 func (i *instance) leaveCluster(api.Empty) (api.Empty, error) {
 	return runOperation(i, func(done func(api.Empty, error)) {
-		i.commands.LeaveCluster(func(err error) {
+		i.leaveWithHistory(func(err error) {
 			done(api.Empty{}, err)
 			i.handleLeaveResult(err)
 		})
 	})
 }
 
+// leaveWithHistory succeeds only after the handover of the history, because the machine may then be destroyed.
+func (i *instance) leaveWithHistory(done func(error)) {
+	i.commands.LeaveCluster(func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			i.history.HandOver(func() { done(nil) })
+		}
+	})
+}
+
 // resumeLeave completes a leave that can no longer be undone, after a restart or a failure.
 func (i *instance) resumeLeave() {
 	if i.node.Membership.HasLeft() {
-		i.commands.LeaveCluster(i.handleLeaveResult)
+		i.leaveWithHistory(i.handleLeaveResult)
 	}
 }
 

@@ -4,28 +4,26 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
 )
 
-// stillOpen is the end of a period that continues on a host that has answered.
-const stillOpen Time = math.MaxInt64
+const (
+	// stillOpen is the end of a period that continues on a host that has answered.
+	stillOpen Time = math.MaxInt64
+	// maxClockSkew is the distance from the time of a search beyond which the end of a segment shows a wrong clock.
+	maxClockSkew Time = 60_000
+)
 
 // merger combines the matches of all hosts, among which each segment appears up to once per copy.
 type merger struct {
-	allocations map[allocationKey]hostPeriod
-	ownerships  []period
-	diagnosed   map[diagnosisKey]api.StartDiagnosis
-}
-
-// allocationKey is the same in every segment that repeats an allocation.
-type allocationKey struct {
-	node   hostid.Node
-	offset block.Offset
-	id     string
-	start  Time
+	now Time
+	// copies holds the most complete copy of each segment.
+	copies     map[SegmentID]*matches
+	entryCount int
 }
 
 type diagnosisKey struct {
@@ -35,123 +33,130 @@ type diagnosisKey struct {
 	diagnosis Diagnosis
 }
 
-type hostPeriod struct {
-	period
-	host api.Host
-}
-
-func newMerger() *merger {
-	return &merger{allocations: map[allocationKey]hostPeriod{}, diagnosed: map[diagnosisKey]api.StartDiagnosis{}}
-}
-
-func (m *merger) countEntries() int { return len(m.allocations) + len(m.ownerships) + len(m.diagnosed) }
+func newMerger(now Time) *merger { return &merger{now: now, copies: map[SegmentID]*matches{}} }
 
 func (m *merger) addMatches(found *matches) {
-	node, host := found.Segment.Source.Node, api.Host{Name: found.HostName, Site: found.Site}
-	for _, added := range found.Periods {
-		// A clock that was set back can end a period before its start.
-		added.End = max(added.End, added.First.Time)
-		if found.IsCurrent && !added.HasEnded {
-			added.End = stillOpen
+	if found.Size == 0 {
+		for _, added := range found.Periods {
+			found.End = max(found.End, added.First.Time, added.End)
 		}
-		if added.First.Kind == Gained {
-			m.ownerships = append(m.ownerships, added)
-			continue
+	}
+	if known := m.copies[found.Segment]; known != nil {
+		if !isMoreComplete(found, known) {
+			return
 		}
-		key := allocationKey{node, added.First.Offset, added.First.ID, added.First.Time}
-		if known, isKnown := m.allocations[key]; !isKnown || isMoreComplete(added, known.period) {
-			m.allocations[key] = hostPeriod{added, host}
-		}
+		m.entryCount -= len(known.Periods) + len(known.Diagnosed)
+	}
+	m.copies[found.Segment] = found
+	m.entryCount += len(found.Periods) + len(found.Diagnosed)
+}
+
+// isMoreComplete compares two copies of one segment. That of an earlier release has no Size.
+func isMoreComplete(first, second *matches) bool {
+	switch {
+	case first.IsCurrent != second.IsCurrent:
+		return first.IsCurrent
+	case first.Size > 0 && second.Size > 0:
+		return first.Size > second.Size
+	default:
+		// Without a Size, End does not show a retraction. Of equal periods, only those with a Size have identities.
+		return cmp.Or(cmp.Compare(findLastEvent(first), findLastEvent(second)), cmp.Compare(first.Size, second.Size)) > 0
+	}
+}
+
+func findLastEvent(found *matches) (last Time) {
+	for _, recorded := range found.Periods {
+		last = max(last, recorded.First.Time, recorded.End)
 	}
 	for _, event := range found.Diagnosed {
-		if event.Diagnosis != nil {
-			m.diagnosed[diagnosisKey{node, event.ID, event.Time, *event.Diagnosis}] = describeDiagnosis(event, host)
+		last = max(last, event.Time)
+	}
+	return last
+}
+
+func (m *merger) isMisdated(found *matches) bool {
+	if found.IsCurrent {
+		return found.Size > 0 && found.End < m.now-maxClockSkew
+	}
+	return found.End < found.Segment.Start || found.End > m.now+maxClockSkew
+}
+
+// listPeriods returns the periods of all segments, each limited to the time that its segment proves.
+func (m *merger) listPeriods() (allocations, ownerships []segmentPeriod) {
+	for _, found := range m.copies {
+		isMisdated := m.isMisdated(found)
+		for _, recorded := range found.Periods {
+			added := segmentPeriod{period: recorded, segment: found, isProven: !isMisdated && recorded.First.Time <= found.End}
+			switch {
+			case found.IsCurrent && !added.HasEnded:
+				added.End, added.isProven = stillOpen, !isMisdated
+			case added.isProven && added.End > found.End:
+				added.End, added.HasEnded, added.NextRecordVersion = found.End, false, 0
+			}
+			added.End = max(added.End, added.First.Time)
+			if added.First.Kind != Gained {
+				allocations = append(allocations, added)
+			} else if added.isProven {
+				ownerships = append(ownerships, added)
+			}
 		}
 	}
+	return allocations, ownerships
 }
 
-func isMoreComplete(first, second period) bool {
-	if first.HasEnded != second.HasEnded {
-		return first.HasEnded
-	}
-	return first.End > second.End
-}
-
-// interval includes both of its times.
-type interval struct{ start, end Time }
-
-func (i interval) contains(at Time) bool { return i.start <= at && at <= i.end }
-
-// listKnownIntervals returns the times at which the address's holder, or the absence of one, is
-// recorded. That needs the history of its owner, so a lost or unreachable segment leaves a gap.
-func (m *merger) listKnownIntervals() (known []interval) {
-	gainedAt := map[uint64]Time{}
-	for _, ownership := range m.ownerships {
-		if ownership.First.RecordVersion != 0 {
-			gainedAt[ownership.First.RecordVersion] = ownership.First.Time
-		}
-	}
-	for _, ownership := range m.ownerships {
-		// No container has an address between its grant and the arrival of that record.
-		known = append(known, interval{ownership.First.Time, max(ownership.End, gainedAt[ownership.NextRecordVersion])})
-	}
-	for _, allocation := range m.allocations {
-		known = append(known, interval{allocation.First.Time, allocation.End})
-	}
-	slices.SortFunc(known, func(first, second interval) int { return cmp.Compare(first.start, second.start) })
-	return known
-}
-
-// addGaps sets the start of the recorded history and the later gaps, up to now.
-func (m *merger) addGaps(result *api.History, at, now Time) {
-	known := m.listKnownIntervals()
-	if len(known) == 0 {
-		return
-	}
-	coveredUntil := known[0].start
-	for _, next := range append(known, interval{now, now}) {
-		isSelected := at == 0 || (coveredUntil < at && at < next.start)
-		if next.start > coveredUntil && isSelected {
-			result.Gaps = append(result.Gaps, api.Interval{Start: coveredUntil.ToUTC(), End: next.start.ToUTC()})
-		}
-		coveredUntil = max(coveredUntil, next.end)
-	}
-	if at == 0 {
-		result.RecordedSince, result.IsComplete = known[0].start.ToUTC(), len(result.Gaps) == 0
-	} else {
-		result.IsComplete = slices.ContainsFunc(known, func(known interval) bool { return known.contains(at) })
-	}
-}
-
-func (m *merger) buildHistory(filter Filter, plan *block.Plan, now Time) api.History {
-	result := api.History{Allocations: []api.PastAllocation{}, Gaps: []api.Interval{}, Diagnoses: []api.StartDiagnosis{}}
-	for _, allocation := range m.allocations {
-		isSelected := filter.At == 0 || interval{allocation.First.Time, allocation.End}.contains(filter.At)
+// buildHistory expects records for the time of retention. hasUnreached means that some hosts have not answered.
+func (m *merger) buildHistory(filter Filter, plan *block.Plan, retention time.Duration, hasUnreached bool) api.History {
+	result := api.History{Allocations: []api.PastAllocation{}, Gaps: []api.Interval{}, Diagnoses: m.listDiagnoses()}
+	allocations, ownerships := m.listPeriods()
+	allocations = joinAllocations(allocations)
+	hasUnproven := false
+	for _, allocation := range allocations {
+		isSelected := filter.At == 0 || (allocation.isProven && allocation.getInterval().contains(filter.At))
 		// The plan of another side of a split may have had more blocks.
 		if isSelected && allocation.First.Offset < plan.Size() {
 			result.Allocations = append(result.Allocations, describeAllocation(allocation, plan))
+			hasUnproven = hasUnproven || !allocation.isProven
 		}
 	}
 	slices.SortFunc(result.Allocations, func(first, second api.PastAllocation) int {
 		return cmp.Or(first.Start.Compare(second.Start), cmp.Compare(first.ID, second.ID), first.Address.Compare(second.Address))
 	})
-	for _, diagnosis := range m.diagnosed {
-		result.Diagnoses = append(result.Diagnoses, diagnosis)
-	}
-	slices.SortFunc(result.Diagnoses, func(first, second api.StartDiagnosis) int {
-		return cmp.Or(first.Time.Compare(second.Time), cmp.Compare(first.ID, second.ID), cmp.Compare(first.Total, second.Total))
-	})
 	if filter.Name == "" {
-		m.addGaps(&result, filter.At, now)
+		covered := coverage{known: listKnownIntervals(allocations, ownerships), at: filter.At, now: m.now}
+		if mayLackBeginning(ownerships, filter.Offset < plan.Entries[0].Span().End, hasUnreached) {
+			covered.expectedSince = computeHorizon(m.now, retention)
+		}
+		covered.addGaps(&result)
+		result.IsComplete = result.IsComplete && !hasUnproven
 	}
 	return result
 }
 
-func describeAllocation(allocation hostPeriod, plan *block.Plan) api.PastAllocation {
+func (m *merger) listDiagnoses() []api.StartDiagnosis {
+	diagnoses, isListed := []api.StartDiagnosis{}, map[diagnosisKey]bool{}
+	for _, found := range m.copies {
+		for _, event := range found.Diagnosed {
+			if event.Diagnosis == nil {
+				continue
+			}
+			if key := (diagnosisKey{found.Segment.Source.Node, event.ID, event.Time, *event.Diagnosis}); !isListed[key] {
+				diagnoses, isListed[key] = append(diagnoses, describeDiagnosis(event, found.getHost())), true
+			}
+		}
+	}
+	slices.SortFunc(diagnoses, func(first, second api.StartDiagnosis) int {
+		return cmp.Or(first.Time.Compare(second.Time), cmp.Compare(first.ID, second.ID), cmp.Compare(first.Total, second.Total))
+	})
+	return diagnoses
+}
+
+func (m *matches) getHost() api.Host { return api.Host{Name: m.HostName, Site: m.Site} }
+
+func describeAllocation(allocation segmentPeriod, plan *block.Plan) api.PastAllocation {
 	first := allocation.First
 	described := api.PastAllocation{
 		Address: plan.ToAddress(first.Offset), IPv6Address: plan.ToIPv6Address(first.Offset),
-		ID: first.ID, Name: first.Name, PodUID: first.PodUID, Host: allocation.host,
+		ID: first.ID, Name: first.Name, PodUID: first.PodUID, Host: allocation.segment.getHost(),
 		Start: first.Time.ToUTC(), MayBeOlder: first.Kind == Held, State: api.AllocationHeld,
 	}
 	switch {

@@ -9,24 +9,31 @@ import (
 	"ringlet/internal/protocol/overlay/topology"
 )
 
-// holderCount is the number of hosts that store a segment, its source included while that is a member.
-const holderCount = 3
+const (
+	// holderCount is the number of hosts that store a segment, its source included while that is a member.
+	holderCount = 3
+	// spareCount is the number of further hosts that can replace a holder whose disk is full.
+	spareCount = 4
+)
 
 // placement finds the holders of segments by consistent hashing, on the overlay's first cycle. So
 // a holder already has a link to the next one, and a join or a departure moves only nearby segments.
 // A suspended member remains a holder, so that a timeout causes no copying.
 type placement struct {
 	epochs []*epoch.Epoch
-	// sites caches the members of each site hash under epochs.
+	// sites caches the members of each site hash under epochs, and fleet the cycle of all sites.
 	sites map[uint32]siteMembers
+	fleet cycle
 }
 
 type siteMembers struct {
-	// cycle is sorted by position.
-	cycle []positionedNode
+	cycle cycle
 	// voters complete the holders of a site with too few members, which borrows them from other sites.
-	voters epoch.Voters
+	voters []hostid.Node
 }
+
+// cycle is sorted by position.
+type cycle []positionedNode
 
 type positionedNode struct {
 	position uint64
@@ -36,23 +43,32 @@ type positionedNode struct {
 // setEpochs must precede listHolders.
 func (p *placement) setEpochs(epochs []*epoch.Epoch) {
 	if p.sites == nil || !slices.Equal(epochs, p.epochs) {
-		p.epochs, p.sites = slices.Clone(epochs), map[uint32]siteMembers{}
+		p.epochs, p.sites, p.fleet = slices.Clone(epochs), map[uint32]siteMembers{}, nil
 	}
 }
 
-// listHolders returns the holders of source's segments, in the order in which they copy them.
-func (p *placement) listHolders(source Source) (holders []hostid.Node) {
+// listHolders returns the holders of source's segments, in the order in which they copy them, and the spares.
+func (p *placement) listHolders(source Source) (holders, spares []hostid.Node) {
 	members := p.getMembers(source.SiteHash)
-	index, _ := slices.BinarySearchFunc(members.cycle, newPositionedNode(source.Node), comparePositions)
-	for step := range min(holderCount, len(members.cycle)) {
-		holders = append(holders, members.cycle[(index+step)%len(members.cycle)].node)
+	nodes := appendMissing(members.cycle.listFrom(source.Node), members.voters)
+	// A site that has been retired keeps no voters.
+	if len(nodes) < holderCount {
+		if p.fleet == nil {
+			p.fleet = buildCycle(p.epochs)
+		}
+		nodes = appendMissing(nodes, p.fleet.listFrom(source.Node))
 	}
-	for _, voter := range members.voters {
-		if len(holders) < holderCount && !slices.Contains(holders, voter.Node) {
-			holders = append(holders, voter.Node)
+	count := min(holderCount, len(nodes))
+	return nodes[:count:count], nodes[count:]
+}
+
+func appendMissing(nodes, added []hostid.Node) []hostid.Node {
+	for _, node := range added {
+		if len(nodes) < holderCount+spareCount && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
 		}
 	}
-	return holders
+	return nodes
 }
 
 func (p *placement) getMembers(siteHash uint32) siteMembers {
@@ -60,21 +76,45 @@ func (p *placement) getMembers(siteHash uint32) siteMembers {
 	if isCached {
 		return members
 	}
-	for _, table := range p.epochs {
-		if HashSite(table.Site) != siteHash {
-			continue
-		}
-		members.voters = append(members.voters, table.Voters...)
-		for _, member := range table.Members {
-			if member.State != epoch.Fenced {
-				members.cycle = append(members.cycle, newPositionedNode(member.ID.Node))
+	tables := slices.DeleteFunc(slices.Clone(p.epochs), func(table *epoch.Epoch) bool { return HashSite(table.Site) != siteHash })
+	members.cycle = buildCycle(tables)
+	for _, table := range tables {
+		for _, voter := range table.Voters {
+			if p.isUnfenced(voter.Node) {
+				members.voters = append(members.voters, voter.Node)
 			}
 		}
 	}
-	slices.SortFunc(members.cycle, comparePositions)
-	members.cycle = slices.Compact(members.cycle)
 	p.sites[siteHash] = members
 	return members
+}
+
+func (p *placement) isUnfenced(node hostid.Node) bool {
+	return slices.ContainsFunc(p.epochs, func(table *epoch.Epoch) bool {
+		return slices.ContainsFunc(table.ListNodeMembers(node), func(member *epoch.Member) bool { return member.State != epoch.Fenced })
+	})
+}
+
+// buildCycle returns the unfenced members of tables.
+func buildCycle(tables []*epoch.Epoch) (members cycle) {
+	for _, table := range tables {
+		for _, member := range table.Members {
+			if member.State != epoch.Fenced {
+				members = append(members, newPositionedNode(member.ID.Node))
+			}
+		}
+	}
+	slices.SortFunc(members, comparePositions)
+	return slices.Compact(members)
+}
+
+// listFrom returns the first members at or after the position of node.
+func (c cycle) listFrom(node hostid.Node) (nodes []hostid.Node) {
+	index, _ := slices.BinarySearchFunc(c, newPositionedNode(node), comparePositions)
+	for step := range min(holderCount+spareCount, len(c)) {
+		nodes = append(nodes, c[(index+step)%len(c)].node)
+	}
+	return nodes
 }
 
 func newPositionedNode(node hostid.Node) positionedNode {

@@ -21,12 +21,18 @@ const (
 	// One request has up to maxPartCount parts and maxCopyBytes of data.
 	maxPartCount = 256
 	maxCopyBytes = 16 << 10
+	// A leaving host doubles the data of a request up to maxHandoverBytes, while the answer takes under fastCopyDuration.
+	maxHandoverBytes = 1 << 20
+	fastCopyDuration = time.Second
+	// handoverRetryDelay replaces retryPolicy for a leaving host.
+	handoverRetryDelay = 300 * time.Millisecond
 	// A backlog is copied at these rates, in bytes per second. Between sites, the link may be thin.
 	localCopyRate, remoteCopyRate = 256 << 10, 4 << 10
 	// maxAppendCount limits the requests that wait for the recipient's disk.
 	maxAppendCount = 8
-	// refusedSize answers a part that the recipient is no holder of, or cannot store.
-	refusedSize = -1
+	// refusedSize answers a part that the recipient is no holder of, and unwritableSize one that it cannot store.
+	// Commit 6a547762 sends refusedSize for both.
+	refusedSize, unwritableSize = -1, -2
 )
 
 var retryPolicy = backoff.Policy{Initial: copyInterval, Limit: 5 * time.Minute}
@@ -42,31 +48,28 @@ type part struct {
 type copyRequest struct {
 	ID    uint64 `cbor:"1,keyasint"`
 	Parts []part `cbor:"2,keyasint"`
+	// IsForced asks a host that is no holder to store the parts too.
+	IsForced bool `cbor:"3,keyasint,omitempty"`
 }
 
 type copyAnswer struct {
 	ID uint64 `cbor:"1,keyasint"`
-	// Sizes has the size of the recipient's copy for each part, or refusedSize, or ExpiredSize.
+	// Sizes has the size of the recipient's copy for each part, or refusedSize, unwritableSize or ExpiredSize.
 	Sizes []int64 `cbor:"2,keyasint"`
-}
-
-// remoteCopy is the next holder's copy of a segment.
-type remoteCopy struct {
-	holder hostid.Node
-	// size is valid if isKnown.
-	size    int64
-	isKnown bool
-	// retryAt is the loop time at which retryDelay ends, after a request without a result.
-	retryAt, retryDelay time.Duration
+	// Generation is the recipient's Store.GetGeneration. Its earlier sizes are invalid if that has changed.
+	Generation uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Replicator copies each stored segment to its next holder, one request at a time. A host that is no
-// longer a holder deletes a segment once a holder has all of it. It runs on the event loop.
+// longer a holder deletes a segment once the holders have all of it. It runs on the event loop.
 type Replicator struct {
 	Host
 	placement placement
-	copies    map[SegmentID]*remoteCopy
-	task      *env.Task
+	copies    map[copyKey]*remoteCopy
+	// generations holds the latest copyAnswer.Generation of each recipient.
+	generations  map[hostid.Node]uint64
+	requestBytes int64
+	task         *env.Task
 	// hasGrown means that NotifyGrowth has been called since the last plan.
 	hasGrown atomic.Bool
 	// isCopying means that a request is being read from the store, or awaits its answer.
@@ -75,11 +78,14 @@ type Replicator struct {
 	appendCount int
 	// flushWaiters are called once the host's own segments need no request.
 	flushWaiters []func()
+	// handoverFailures is nil until HandOver. It counts the requests to each host that have made no progress.
+	handoverFailures map[hostid.Node]int
+	handoverWaiters  []func(refusedCount int)
 }
 
 // NewReplicator registers the replicator's handlers.
 func NewReplicator(host Host) *Replicator {
-	r := &Replicator{Host: host}
+	r := &Replicator{Host: host, generations: map[hostid.Node]uint64{}, requestBytes: maxCopyBytes}
 	r.task = env.NewTask(host.Environment, r.sendNextRequest)
 	messaging.Register(host.Network, messaging.KindHistoryCopy, r.handleRequest)
 	r.queries = query.NewClient[copyAnswer](host.Environment, host.Network, messaging.KindHistoryCopy)
@@ -114,58 +120,17 @@ func (r *Replicator) Flush(done func()) {
 	r.task.Reschedule(0)
 }
 
-// selectNextHolder returns 0 if no reachable holder needs the segments of source from this host.
-func (r *Replicator) selectNextHolder(source Source) (next hostid.Node, isHolder bool) {
-	holders := r.placement.listHolders(source)
-	index := slices.Index(holders, r.Self.Node)
-	isHolder = index >= 0 || source.Node == r.Self.Node
-	for _, holder := range slices.Concat(holders[index+1:], holders[:max(index, 0)]) {
-		if holder == source.Node && isHolder {
-			break
-		}
-		if !r.Network.IsUnreachable(holder) {
-			return holder, isHolder
+// HandOver is for a host that has left, and accepts no copy from then on. It calls done once each stored segment is
+// on another host, except for refusedCount segments that every reachable candidate has refused or left unanswered.
+func (r *Replicator) HandOver(done func(refusedCount int)) {
+	if r.handoverFailures == nil {
+		r.handoverFailures = map[hostid.Node]int{}
+		for _, remote := range r.copies {
+			*remote = remoteCopy{}
 		}
 	}
-	return 0, isHolder
-}
-
-// copyPlan is the work that the stored segments need.
-type copyPlan struct {
-	holder   hostid.Node
-	parts    []part
-	obsolete []SegmentID
-	// hasOwnPart means that a part is of the host's own segment, and isPostponed that a segment must wait.
-	hasOwnPart, isPostponed bool
-}
-
-func (r *Replicator) planCopies() (plan copyPlan) {
-	r.placement.setEpochs(r.State.ListPeerEpochs())
-	segments := r.Store.List()
-	isOwn := func(segment Segment) bool { return segment.ID.Source == r.Self }
-	own := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return !isOwn(segment) })
-	copies := make(map[SegmentID]*remoteCopy, len(segments))
-	for _, segment := range slices.Concat(own, slices.DeleteFunc(segments, isOwn)) {
-		holder, isHolder := r.selectNextHolder(segment.ID.Source)
-		remote := r.copies[segment.ID]
-		if remote == nil || remote.holder != holder {
-			remote = &remoteCopy{holder: holder}
-		}
-		copies[segment.ID] = remote
-		isCopied := remote.isKnown && remote.size >= segment.Size
-		switch {
-		case holder == 0 || (isCopied && isHolder):
-		case isCopied:
-			plan.obsolete = append(plan.obsolete, segment.ID)
-		case r.Environment.Now() < remote.retryAt || len(plan.parts) == maxPartCount || (plan.holder != 0 && plan.holder != holder):
-			plan.isPostponed = true
-		default:
-			plan.holder, plan.hasOwnPart = holder, plan.hasOwnPart || isOwn(segment)
-			plan.parts = append(plan.parts, part{Segment: segment.ID, Offset: remote.size})
-		}
-	}
-	r.copies = copies
-	return plan
+	r.handoverWaiters = append(r.handoverWaiters, done)
+	r.task.Reschedule(0)
 }
 
 func (r *Replicator) sendNextRequest() {
@@ -174,106 +139,159 @@ func (r *Replicator) sendNextRequest() {
 	}
 	r.hasGrown.Store(false)
 	plan := r.planCopies()
-	if !plan.hasOwnPart {
-		for _, done := range r.flushWaiters {
-			done()
-		}
-		r.flushWaiters = nil
-	}
+	r.notifyWaiters(plan)
 	if len(plan.parts)+len(plan.obsolete) == 0 {
-		if plan.isPostponed {
+		if len(r.handoverWaiters) > 0 {
+			r.task.Reschedule(handoverRetryDelay)
+		} else if plan.isPostponed {
 			r.scheduleCopy()
 		}
 		return
 	}
 	isKnown := make([]bool, len(plan.parts))
 	for index, planned := range plan.parts {
-		isKnown[index] = r.copies[planned.Segment].isKnown
+		isKnown[index] = r.copies[copyKey{planned.Segment, plan.recipient}].isKnown
 	}
 	r.isCopying = true
+	maxBytes := r.requestBytes
 	r.RunInBackground(func() {
 		for _, id := range plan.obsolete {
 			_ = r.Store.Delete(id) // The next plan repeats it.
 		}
-		readParts(r.Store, plan.parts, isKnown)
+		readParts(r.Store, plan.parts, isKnown, maxBytes)
 	}, func() {
 		if len(plan.parts) > 0 {
-			r.sendParts(plan.holder, plan.parts)
+			r.sendParts(plan.recipient, plan.parts)
 			return
 		}
 		r.isCopying = false
-		r.scheduleCopy()
+		r.scheduleAfterIdleRequest()
 	})
 }
 
-// sendParts makes one attempt. A later plan repeats it, possibly for another holder.
-func (r *Replicator) sendParts(holder hostid.Node, parts []part) {
-	var sizes []int64
+func (r *Replicator) notifyWaiters(plan *copyPlan) {
+	if !plan.hasOwnPart {
+		for _, done := range r.flushWaiters {
+			done()
+		}
+		r.flushWaiters = nil
+	}
+	// A running append may add a segment that its sender takes for handed over.
+	if len(plan.parts) == 0 && !plan.isPostponed && r.appendCount == 0 {
+		for _, done := range r.handoverWaiters {
+			done(plan.refusedCount)
+		}
+		r.handoverWaiters = nil
+	}
+}
+
+// scheduleAfterIdleRequest follows a step after which an immediate one could do no more, unless a caller waits.
+func (r *Replicator) scheduleAfterIdleRequest() {
+	if len(r.handoverWaiters) > 0 {
+		r.task.Reschedule(0)
+	} else {
+		r.scheduleCopy()
+	}
+}
+
+// sendParts makes one attempt. A later plan repeats it, possibly for another recipient.
+func (r *Replicator) sendParts(target recipient, parts []part) {
+	var accepted *copyAnswer
+	sentAt := r.Environment.Now()
 	r.queries.Start(query.Query[copyAnswer]{
-		Targets: []hostid.Node{holder}, Timeout: copyTimeout, Interval: copyTimeout,
-		BuildRequest: func(id uint64, _ time.Duration) any { return &copyRequest{ID: id, Parts: parts} },
+		Targets: []hostid.Node{target.node}, Timeout: copyTimeout, Interval: copyTimeout,
+		BuildRequest: func(id uint64, _ time.Duration) any {
+			return &copyRequest{ID: id, Parts: parts, IsForced: target.isForced}
+		},
 		HandleAnswer: func(from hostid.Node, answer *copyAnswer) (isAccepted bool, err error) {
-			if from != holder || len(answer.Sizes) != len(parts) {
+			if from != target.node || len(answer.Sizes) != len(parts) {
 				return false, fmt.Errorf("timeline: host %s has answered with %d sizes, but %d parts were sent to host %s",
-					from, len(answer.Sizes), len(parts), holder)
+					from, len(answer.Sizes), len(parts), target.node)
 			}
-			sizes = answer.Sizes
+			accepted = answer
 			return true, nil
 		},
-		Done: func(query.Result) { r.finishCopy(holder, parts, sizes) },
+		Done: func(query.Result) { r.finishCopy(target, parts, accepted, r.Environment.Now()-sentAt) },
 	})
 }
 
-// readParts fills the parts whose offset is known, up to maxCopyBytes in all.
-func readParts(store Store, parts []part, isKnown []bool) {
-	remainingBytes := int64(maxCopyBytes)
+// readParts fills the parts whose offset is known, up to maxBytes in all.
+func readParts(store Store, parts []part, isKnown []bool, maxBytes int64) {
 	for index := range parts {
-		if isKnown[index] && remainingBytes > 0 {
-			parts[index].Data, _ = store.Read(parts[index].Segment, parts[index].Offset, remainingBytes)
-			remainingBytes -= int64(len(parts[index].Data))
+		if isKnown[index] && maxBytes > 0 {
+			parts[index].Data, _ = store.Read(parts[index].Segment, parts[index].Offset, maxBytes)
+			maxBytes -= int64(len(parts[index].Data))
 		}
 	}
 }
 
-func (r *Replicator) recordSizes(parts []part, sizes []int64) (hasProgressed bool) {
+// recordSizes takes a nil answer for a timeout.
+func (r *Replicator) recordSizes(target recipient, parts []part, answer *copyAnswer) (hasProgressed, hasFailed bool) {
+	if answer != nil && answer.Generation != r.generations[target.node] {
+		r.generations[target.node] = answer.Generation
+		for key, remote := range r.copies {
+			remote.isKnown = remote.isKnown && key.node != target.node
+		}
+	}
 	for index, sent := range parts {
-		remote := r.copies[sent.Segment]
-		if sizes == nil || sizes[index] < 0 {
-			remote.retryDelay = retryPolicy.ComputeNextDelay(remote.retryDelay)
-			remote.retryAt = r.Environment.Now() + remote.retryDelay
-			continue
+		remote, size := r.copies[copyKey{sent.Segment, target}], int64(refusedSize)
+		if answer != nil {
+			size = answer.Sizes[index]
 		}
-		hasProgressed = hasProgressed || !remote.isKnown || remote.size != sizes[index]
-		remote.size, remote.isKnown, remote.retryDelay = sizes[index], true, 0
+		if size < 0 {
+			remote.failure, remote.retryDelay, hasFailed = size, retryPolicy.ComputeNextDelay(remote.retryDelay), true
+			if r.handoverFailures != nil {
+				remote.retryDelay = handoverRetryDelay
+			}
+			remote.retryAt = r.Environment.Now() + remote.retryDelay
+		} else if !remote.isKnown || remote.size != size {
+			*remote, hasProgressed = remoteCopy{size: size, isKnown: true}, true
+		}
 	}
-	return hasProgressed
+	return hasProgressed, hasFailed
 }
 
-// finishCopy schedules the next request. sizes is nil after a timeout.
-func (r *Replicator) finishCopy(holder hostid.Node, parts []part, sizes []int64) {
+// finishCopy schedules the next request. answer is nil after a timeout.
+func (r *Replicator) finishCopy(target recipient, parts []part, answer *copyAnswer, duration time.Duration) {
 	r.isCopying = false
-	byteCount, bytesPerSecond := 0, remoteCopyRate
+	byteCount, bytesPerSecond := int64(0), remoteCopyRate
 	for _, sent := range parts {
-		byteCount += len(sent.Data)
+		byteCount += int64(len(sent.Data))
 	}
-	if peer, isLinked := r.Network.FindLinkedPeer(holder); isLinked && HashSite(peer.Site) == r.Self.SiteHash {
+	if peer, isLinked := r.Network.FindLinkedPeer(target.node); isLinked && HashSite(peer.Site) == r.Self.SiteHash {
 		bytesPerSecond = localCopyRate
 	}
-	hasProgressed := r.recordSizes(parts, sizes)
-	switch {
-	case sizes == nil:
+	if answer == nil {
 		r.Environment.Counters.Increment("timeline.copy_timeouts")
+	}
+	hasProgressed, hasFailed := r.recordSizes(target, parts, answer)
+	switch {
+	case r.handoverFailures != nil:
+		r.adaptHandover(target.node, hasProgressed, byteCount, duration)
 		r.task.Reschedule(0)
-	case len(r.flushWaiters) > 0 && hasProgressed:
+	case answer == nil || (len(r.flushWaiters) > 0 && (hasProgressed || hasFailed)):
 		r.task.Reschedule(0)
-	case hasProgressed:
+	case hasProgressed || hasFailed:
 		r.task.Reschedule(time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond))
 	default:
 		r.task.Reschedule(r.Environment.AddJitter(copyInterval))
 	}
 }
 
-// handleRequest refuses a segment unless this host is a holder under its own member tables. So two
+// adaptHandover follows a request with byteCount bytes of data that has taken duration.
+func (r *Replicator) adaptHandover(node hostid.Node, hasProgressed bool, byteCount int64, duration time.Duration) {
+	switch {
+	case !hasProgressed:
+		r.handoverFailures[node]++
+		r.requestBytes = maxCopyBytes
+	case duration > 2*fastCopyDuration:
+		r.requestBytes = max(maxCopyBytes, r.requestBytes/2)
+	case duration < fastCopyDuration && byteCount == r.requestBytes:
+		r.requestBytes = min(maxHandoverBytes, 2*r.requestBytes)
+	}
+}
+
+// handleRequest refuses an unforced part unless this host is a holder under its own member tables. So two
 // hosts with different tables cannot each delete a segment because the other has it.
 func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error {
 	if len(request.Parts) > maxPartCount {
@@ -285,7 +303,8 @@ func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error
 	r.placement.setEpochs(r.State.ListPeerEpochs())
 	answer := &copyAnswer{ID: request.ID, Sizes: make([]int64, len(request.Parts))}
 	for index, received := range request.Parts {
-		if !slices.Contains(r.placement.listHolders(received.Segment.Source), r.Self.Node) {
+		holders, _ := r.placement.listHolders(received.Segment.Source)
+		if r.handoverFailures != nil || (!request.IsForced && !slices.Contains(holders, r.Self.Node)) {
 			answer.Sizes[index] = refusedSize
 		}
 	}
@@ -297,10 +316,11 @@ func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error
 			}
 			size, err := r.Store.Append(received.Segment, received.Offset, received.Data)
 			if err != nil {
-				size = refusedSize
+				size = unwritableSize
 			}
 			answer.Sizes[index] = size
 		}
+		answer.Generation = r.Store.GetGeneration()
 	}, func() {
 		r.appendCount--
 		r.Network.Send(from, messaging.KindHistoryCopyAnswer, answer)

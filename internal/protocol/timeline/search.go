@@ -2,9 +2,7 @@ package timeline
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,10 +11,14 @@ import (
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/container"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 )
 
 // maxAnswerBytes leaves room for the rest of a message.
 const maxAnswerBytes = messaging.MaxPayloadBytes * 3 / 4
+
+// maxPatternCount is the number of addresses above which decoding a batch is faster than looking for each.
+const maxPatternCount = 16
 
 // minContainerIDLength is the length to which runtimes shorten a container ID.
 const minContainerIDLength = 12
@@ -63,28 +65,46 @@ type matches struct {
 	Site      string    `cbor:"3,keyasint,omitempty"`
 	Periods   []period  `cbor:"4,keyasint,omitempty"`
 	Diagnosed []Event   `cbor:"5,keyasint,omitempty"`
-	// IsCurrent means that the segment's source has answered, and is still appending to it.
+	// IsCurrent means that the segment's source has answered, and that the segment has all its events up to the request.
 	IsCurrent bool `cbor:"6,keyasint,omitempty"`
+	// Size counts the bytes of the intact batches, and End is that of the last. Commit 6a547762 sends neither.
+	Size            int64 `cbor:"7,keyasint,omitempty"`
+	End             Time  `cbor:"8,keyasint,omitempty"`
+	IsDiscontinuous bool  `cbor:"9,keyasint,omitempty"`
 }
 
-// searchStore returns the matches of whole segments. If they exceed maxAnswerBytes, it keeps those
-// that are nearest to filter.At, or else the newest, and reports that the result is partial.
-func searchStore(store Store, filter Filter, current SegmentID) (found []matches, isPartial bool) {
-	segments := store.List()
-	if filter.At != 0 {
-		earliestStart := filter.At - Time(MaxSegmentAge/time.Millisecond)
+// storeSearch reads the segments of one cluster.
+type storeSearch struct {
+	store   Store
+	filter  Filter
+	cluster replica.ClusterID
+	// current is the result of Host.FlushEvents.
+	current Segment
+	yield   func()
+}
+
+// findMatches returns the matches of whole segments. If they exceed maxAnswerBytes, it keeps those
+// that are nearest to Filter.At, or else the newest, and reports that the result is partial.
+func (s *storeSearch) findMatches() (found []matches, isPartial bool) {
+	isPartial = s.store.Load() != nil
+	segments := s.store.List()
+	if s.filter.At != 0 {
+		earliestStart := s.filter.At - Time(MaxSegmentAge/time.Millisecond)
 		segments = slices.DeleteFunc(segments, func(segment Segment) bool { return segment.ID.Start < earliestStart })
 		slices.Reverse(segments)
 	}
+	var data []byte
 	byteCount := 0
 	for _, segment := range segments {
-		data, err := store.Read(segment.ID, 0, math.MaxInt64)
+		var err error
+		s.yield()
+		data, err = s.store.ReadAll(segment.ID, data)
 		isPartial = isPartial || err != nil
-		result := searchSegment(data, filter)
+		result := s.searchSegment(data)
 		if len(result.Periods)+len(result.Diagnosed) == 0 {
 			continue
 		}
-		result.Segment, result.IsCurrent = segment.ID, segment.ID == current
+		result.Segment, result.IsCurrent = segment.ID, segment.ID == s.current.ID && result.Size >= s.current.Size
 		byteCount += len(codec.Encode(result))
 		if byteCount > maxAnswerBytes {
 			return found, true
@@ -94,33 +114,96 @@ func searchStore(store Store, filter Filter, current SegmentID) (found []matches
 	return found, isPartial
 }
 
-func searchSegment(data []byte, filter Filter) (result matches) {
-	if !bytes.Contains(data, []byte(filter.Name)) {
+func (s *storeSearch) searchSegment(data []byte) (result matches) {
+	if !bytes.Contains(data, []byte(s.filter.Name)) {
 		return result
 	}
-	search := segmentSearch{filter: filter}
-	var end Time
-	for batch := range DecodeBatches(data) {
-		result.HostName, result.Site = cmp.Or(batch.HostName, result.HostName), cmp.Or(batch.Site, result.Site)
-		end = batch.End
-		for _, event := range batch.Events {
-			search.applyEvent(event)
+	search := segmentSearch{filter: s.filter, offsets: s.selectOffsets(data)}
+	patterns := listPatterns(s.filter, search.offsets)
+	// skipped is the latest batch if it was not decoded.
+	var skipped []byte
+	for body := range splitFrames(data) {
+		skipped = body
+		if result.Size == 0 || containsAny(body, patterns) {
+			batch, isValid := s.decodeBatch(body)
+			if !isValid || (batch.Cluster != 0 && batch.Cluster != s.cluster) {
+				skipped = nil
+				break
+			}
+			if result.Size == 0 {
+				result.HostName, result.Site, result.IsDiscontinuous = batch.HostName, batch.Site, batch.IsDiscontinuous
+			}
+			skipped, result.End = nil, batch.End
+			for _, event := range batch.Events {
+				search.applyEvent(event)
+			}
 		}
+		result.Size += int64(frameHeaderBytes + len(body))
+	}
+	if batch, isValid := s.decodeBatch(skipped); isValid {
+		result.End = batch.End
 	}
 	for _, offset := range slices.Sorted(maps.Keys(search.state.allocations)) {
-		search.addAllocation(period{First: search.state.allocations[offset], End: end})
+		search.addAllocation(period{First: search.state.allocations[offset], End: result.End})
 	}
 	if search.gained != nil {
-		search.periods = append(search.periods, period{First: *search.gained, End: end})
+		search.periods = append(search.periods, period{First: *search.gained, End: result.End})
 	}
 	result.Periods, result.Diagnosed = search.periods, search.diagnosed
 	return result
 }
 
+func (s *storeSearch) decodeBatch(body []byte) (batch Batch, isValid bool) {
+	s.yield()
+	return batch, codec.Decode(body, &batch) == nil
+}
+
+// selectOffsets returns the addresses whose allocations in the segment data can match the filter.
+func (s *storeSearch) selectOffsets(data []byte) map[block.Offset]bool {
+	if s.filter.Name == "" {
+		return map[block.Offset]bool{s.filter.Offset: true}
+	}
+	offsets, name := map[block.Offset]bool{}, []byte(s.filter.Name)
+	for body := range splitFrames(data) {
+		if bytes.Contains(body, name) {
+			batch, _ := s.decodeBatch(body)
+			for _, event := range batch.Events {
+				if event.Kind != Diagnosed && s.filter.matchesContainer(event.Offset, event.Container) {
+					offsets[event.Offset] = true
+				}
+			}
+		}
+	}
+	return offsets
+}
+
+// listPatterns returns byte strings of which each batch has one, if its events concern filter or offsets. Comparing
+// them is far faster than decoding the batch. They follow from the keys of Event and the deterministic encoding.
+func listPatterns(filter Filter, offsets map[block.Offset]bool) (patterns [][]byte) {
+	const kindKey, timeKey, offsetKey = 1, 2, 3
+	// The encoding omits an offset of 0.
+	if len(offsets) > maxPatternCount || offsets[0] {
+		return [][]byte{nil}
+	}
+	for offset := range offsets {
+		patterns = append(patterns, append([]byte{offsetKey}, codec.Encode(offset)...))
+	}
+	if filter.Name != "" {
+		return append(patterns, []byte(filter.Name))
+	}
+	return append(patterns, []byte{kindKey, byte(Gained), timeKey}, []byte{kindKey, byte(Lost), timeKey})
+}
+
+func containsAny(body []byte, patterns [][]byte) bool {
+	return slices.ContainsFunc(patterns, func(pattern []byte) bool { return bytes.Contains(body, pattern) })
+}
+
 // segmentSearch replays the events of one segment.
 type segmentSearch struct {
 	filter Filter
-	state  State
+	// offsets is the result of selectOffsets.
+	offsets map[block.Offset]bool
+	state   State
 	// gained began the ownership of the filter's address, or is nil while the host does not own it.
 	gained    *Event
 	periods   []period
@@ -138,6 +221,9 @@ func (s *segmentSearch) applyEvent(event Event) {
 			s.diagnosed = append(s.diagnosed, event)
 		}
 	case Allocated, Held, Named, Released:
+		if !s.offsets[event.Offset] {
+			return
+		}
 		if first, found := s.state.allocations[event.Offset]; found && event.Kind == Released {
 			s.addAllocation(period{First: first, End: event.Time, HasEnded: true})
 		}

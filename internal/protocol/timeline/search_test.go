@@ -3,6 +3,7 @@ package timeline
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,13 +30,13 @@ func newAllocation(kind EventKind, at Time, id string) Event {
 func searchSegments(t testing.TB, filter Filter, segments ...[]byte) api.History {
 	addresses, err := block.New(netip.MustParsePrefix("10.32.0.0/24"), netip.Addr{}, nil)
 	require.NoError(t, err)
-	merged := newMerger()
+	merged := newMerger(1000)
 	for index, data := range segments {
-		found := searchSegment(data, filter)
+		found := (&storeSearch{filter: filter, yield: func() {}}).searchSegment(data)
 		found.Segment.Source.Node, found.IsCurrent = hostid.Node(index), index == len(segments)-1
 		merged.addMatches(&found)
 	}
-	return merged.buildHistory(filter, block.NewPlan(addresses), 1000)
+	return merged.buildHistory(filter, block.NewPlan(addresses), time.Hour, false)
 }
 
 func newThreeOwners() [][]byte {
@@ -70,7 +71,8 @@ func TestLostHistoryOfAnOwnerIsAGap(t *testing.T) {
 func TestAllocationOnASilentHostHasAnUnknownEnd(t *testing.T) {
 	history := searchSegments(t, Filter{Offset: searchedOffset}, newThreeOwners()[2], nil)
 	require.Equal(t, api.AllocationUnknown, history.Allocations[0].State)
-	require.Equal(t, []api.Interval{{Start: Time(900).ToUTC(), End: Time(1000).ToUTC()}}, history.Gaps)
+	// The first gap is that of the donor, whose records are missing.
+	require.Equal(t, []api.Interval{{Start: Time(1).ToUTC(), End: Time(410).ToUTC()}, {Start: Time(900).ToUTC(), End: Time(1000).ToUTC()}}, history.Gaps)
 }
 
 func TestDamagedBatchEndsItsSegment(t *testing.T) {

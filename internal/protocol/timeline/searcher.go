@@ -35,7 +35,11 @@ type Host struct {
 	// RunInBackground runs work, which may block, and then done on the event loop.
 	RunInBackground func(work, done func())
 	// FlushEvents blocks until Store has the host's events up to the call. It returns their segment.
-	FlushEvents func() SegmentID
+	FlushEvents func() Segment
+	// Yield is called in the background between the steps of a search, and lets requests have the processor.
+	Yield func()
+	// Retention is the age up to which a search expects records.
+	Retention time.Duration
 }
 
 type searchRequest struct {
@@ -58,6 +62,8 @@ type Searcher struct {
 	queries *query.Client[searchAnswer]
 	// running holds the IDs of the requests that wait for their answer.
 	running map[uint64]bool
+	// waiting holds the functions that start a read of the store. The first has been called.
+	waiting []func()
 }
 
 // NewSearcher registers the searcher's handlers.
@@ -83,7 +89,7 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 		targets = append(targets, node)
 	}
 	slices.Sort(targets)
-	merged, isPartial := newMerger(), false
+	merged, isPartial := newMerger(now), false
 	s.queries.Start(query.Query[searchAnswer]{
 		Targets: slices.Compact(targets), IsBroadcast: true, Timeout: slowSearchTimeout, SpreadsAnswers: true,
 		BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, &filter} },
@@ -94,7 +100,7 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 		HandleAnswer: func(_ hostid.Node, answer *searchAnswer) (bool, error) {
 			isPartial = isPartial || answer.IsPartial
 			for index := range answer.Matches {
-				if merged.countEntries() >= maxEntryCount {
+				if merged.entryCount >= maxEntryCount {
 					isPartial = true
 					break
 				}
@@ -103,14 +109,15 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 			return true, nil
 		},
 		Done: func(result query.Result) {
-			history := merged.buildHistory(filter, s.State.Plan(), now)
-			history.IsPartial, history.Unreached = isPartial, []api.Host{}
+			unreached := []api.Host{}
 			for _, node := range result.Unanswered {
 				if id, isMember := members[node]; isMember {
-					history.Unreached = append(history.Unreached, view.DescribeHost(s.State, id))
+					unreached = append(unreached, view.DescribeHost(s.State, id))
 				}
 			}
-			slices.SortFunc(history.Unreached, view.CompareHosts)
+			slices.SortFunc(unreached, view.CompareHosts)
+			history := merged.buildHistory(filter, s.State.Plan(), s.Retention, len(unreached) > 0)
+			history.IsComplete, history.IsPartial, history.Unreached = history.IsComplete && !isPartial, isPartial, unreached
 			done(history, nil)
 		},
 	})
@@ -143,13 +150,30 @@ func (s *Searcher) handleRequest(from hostid.Node, request *searchRequest) error
 		s.Network.Send(from, messaging.KindHistoryAnswer, answer)
 	}
 	s.Environment.AfterFunc(s.Environment.DrawDelay(request.MaxDelay), func() {
-		if request.Filter == nil {
+		if request.Filter == nil || s.State.Genesis() == nil {
 			sendAnswer()
 			return
 		}
-		s.RunInBackground(func() {
-			answer.Matches, answer.IsPartial = searchStore(s.Store, *request.Filter, s.FlushEvents())
+		search := storeSearch{store: s.Store, filter: *request.Filter, cluster: s.State.Genesis().Cluster, yield: s.Yield}
+		s.queueRead(func() {
+			search.current = s.FlushEvents()
+			answer.Matches, answer.IsPartial = search.findMatches()
 		}, sendAnswer)
 	})
 	return nil
+}
+
+// queueRead is RunInBackground for one search at a time, which leaves the other processors to requests.
+func (s *Searcher) queueRead(work, done func()) {
+	s.waiting = append(s.waiting, func() {
+		s.RunInBackground(work, func() {
+			done()
+			if s.waiting = s.waiting[1:]; len(s.waiting) > 0 {
+				s.waiting[0]()
+			}
+		})
+	})
+	if len(s.waiting) == 1 {
+		s.waiting[0]()
+	}
 }

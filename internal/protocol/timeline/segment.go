@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 const (
@@ -59,15 +60,21 @@ type Segment struct {
 	Size int64
 }
 
-// Store keeps segments. It is safe for concurrent use, and only List never blocks.
+// Store keeps segments. It is safe for concurrent use, and only List and GetGeneration never block.
 type Store interface {
 	// List returns the segments by their start, newest first.
 	List() []Segment
-	// Read returns up to maxBytes from offset on.
+	// Load makes List equal to the disk, which another program may have changed.
+	Load() error
+	// Read returns up to maxBytes from offset on. A missing segment is empty.
 	Read(id SegmentID, offset, maxBytes int64) ([]byte, error)
+	// ReadAll is Read for the whole segment. Its result may reuse buffer.
+	ReadAll(id SegmentID, buffer []byte) ([]byte, error)
 	// Append writes data if the segment has offset bytes, and returns its size or ExpiredSize.
 	Append(id SegmentID, offset int64, data []byte) (size int64, err error)
 	Delete(id SegmentID) error
+	// GetGeneration returns a value that changes whenever the store may have lost bytes that Append has reported.
+	GetGeneration() uint64
 }
 
 // EventKind is part of the stored format. A reader skips an unknown kind.
@@ -82,7 +89,7 @@ const (
 	// Named gives an allocation its name.
 	Named
 	Released
-	// Gained and Lost say that the ring has begun or ceased to name the host as the owner of a span.
+	// Gained and Lost enclose the time in which every holder of an address in a span is an allocation of this host.
 	Gained
 	Lost
 	// Diagnosed is a start that was refused or late.
@@ -102,11 +109,13 @@ type Event struct {
 	Time   Time         `cbor:"2,keyasint"`
 	Offset block.Offset `cbor:"3,keyasint,omitempty"`
 	Container
-	// End is the end of the span of Gained and Lost, and RecordVersion the version of the ring's record.
-	// RecordVersion is zero for the spans that a segment repeats at its start.
+	// End is the end of the span of Gained and Lost, and RecordVersion the version of the ring's record that has
+	// moved the span at that time. It is zero otherwise, as for the spans that a segment repeats at its start.
 	End           block.Offset `cbor:"7,keyasint,omitempty"`
 	RecordVersion uint64       `cbor:"8,keyasint,omitempty"`
 	Diagnosis     *Diagnosis   `cbor:"9,keyasint,omitempty"`
+	// Identity is the container.Attributes.Identity of Allocated and Held. Commit 6a547762 records none.
+	Identity uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // Diagnosis says why a start was refused or late.
@@ -120,13 +129,18 @@ type Diagnosis struct {
 	Peers time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
-// Batch holds the next events of a segment. The segment then has all events up to End.
+// Batch holds the next events of a segment. The segment then has all events up to End, and proves nothing
+// after End. So a batch with an earlier End than its predecessor retracts the times of a wrong clock.
 type Batch struct {
 	End    Time    `cbor:"1,keyasint"`
 	Events []Event `cbor:"2,keyasint,omitempty"`
-	// HostName and Site are set in a segment's first batch.
-	HostName string `cbor:"3,keyasint,omitempty"`
-	Site     string `cbor:"4,keyasint,omitempty"`
+	// The other fields are set in a segment's first batch. Commit 6a547762 sets only HostName and Site.
+	HostName string            `cbor:"3,keyasint,omitempty"`
+	Site     string            `cbor:"4,keyasint,omitempty"`
+	Cluster  replica.ClusterID `cbor:"5,keyasint,omitempty"`
+	// IsDiscontinuous means that an equal Event.Identity does not prove the time between this segment and another,
+	// because the clock has just stepped or the state may be an old copy.
+	IsDiscontinuous bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Encode returns the bytes that append b to a segment.
@@ -137,20 +151,29 @@ func addFrameHeader(body []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(frame, crc32.ChecksumIEEE(body)), body...)
 }
 
-// DecodeBatches ends at the first batch that is incomplete or damaged, as after a power loss.
+// splitFrames yields the body of each batch, up to the first that is incomplete or damaged, as after a power loss.
+func splitFrames(segment []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := segment; len(rest) >= frameHeaderBytes; {
+			length, checksum := binary.LittleEndian.Uint32(rest), binary.LittleEndian.Uint32(rest[4:])
+			rest = rest[frameHeaderBytes:]
+			// A run of zeros has a valid checksum.
+			if length == 0 || uint64(length) > uint64(len(rest)) || crc32.ChecksumIEEE(rest[:length]) != checksum || !yield(rest[:length]) {
+				return
+			}
+			rest = rest[length:]
+		}
+	}
+}
+
+// DecodeBatches ends at the first batch that is incomplete or damaged.
 func DecodeBatches(segment []byte) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
-		for len(segment) >= frameHeaderBytes {
-			length, checksum := binary.LittleEndian.Uint32(segment), binary.LittleEndian.Uint32(segment[4:])
-			segment = segment[frameHeaderBytes:]
-			if uint64(length) > uint64(len(segment)) || crc32.ChecksumIEEE(segment[:length]) != checksum {
-				return
-			}
+		for body := range splitFrames(segment) {
 			var batch Batch
-			if codec.Decode(segment[:length], &batch) != nil || !yield(&batch) {
+			if codec.Decode(body, &batch) != nil || !yield(&batch) {
 				return
 			}
-			segment = segment[length:]
 		}
 	}
 }

@@ -38,23 +38,34 @@ func (s *State) Apply(event Event) {
 	}
 }
 
-// CompleteHeld returns held, which is of kind Held, with the start and the pod that s has for the same allocation.
-func (s *State) CompleteHeld(held Event) Event {
-	known, found := s.allocations[held.Offset]
-	if !found || known.ID != held.ID {
-		return held
+// CopyStarts gives each Held allocation of s the start and the pod that earlier has for the same identity.
+// An equal ID and address prove nothing, because another container may have had the address in between.
+func (s *State) CopyStarts(earlier *State) {
+	for offset, held := range s.allocations {
+		known := earlier.allocations[offset]
+		if held.Kind == Held && held.Identity != 0 && known.Identity == held.Identity && known.Time <= held.Time {
+			known.Name = cmp.Or(held.Name, known.Name)
+			s.allocations[offset] = known
+		}
 	}
-	known.Name = cmp.Or(held.Name, known.Name)
-	return known
+}
+
+// ResetStarts makes each allocation one that is Held at start.
+func (s *State) ResetStarts(start Time) {
+	for offset, allocation := range s.allocations {
+		allocation.Kind, allocation.Time = Held, start
+		s.allocations[offset] = allocation
+	}
 }
 
 // ListCheckpoint returns the events that begin a segment at start, so that it needs no earlier one.
+// The spans are last, so that no prefix shows an allocated address as free.
 func (s *State) ListCheckpoint(start Time) (events []Event) {
-	for span := range s.owned.Spans() {
-		events = append(events, Event{Kind: Gained, Time: start, Offset: span.First, End: span.End})
-	}
 	for _, offset := range slices.Sorted(maps.Keys(s.allocations)) {
 		events = append(events, s.allocations[offset])
+	}
+	for span := range s.owned.Spans() {
+		events = append(events, Event{Kind: Gained, Time: start, Offset: span.First, End: span.End})
 	}
 	return events
 }

@@ -1,11 +1,9 @@
 package history
 
 import (
-	"fmt"
+	"errors"
 	"log/slog"
-	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/core/ring"
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/timeline"
 )
@@ -22,8 +19,6 @@ const (
 	// idleBatchInterval is the time between the batches of a host without events. They show that
 	// nothing has happened, which shortens the gap after a crash.
 	idleBatchInterval = 5 * time.Minute
-	// maxSegmentGrowth limits a segment's bytes after its checkpoint.
-	maxSegmentGrowth = 1 << 20
 	// writeRetryDelay is the time from a failed write to the next segment.
 	writeRetryDelay = 10 * time.Second
 	// recorderBufferSize bounds how long a copy of events holds the allocator's mutex.
@@ -35,10 +30,11 @@ type RecorderConfig struct {
 	Store          *Store
 	Source         timeline.Source
 	HostName, Site string
-	Allocator      *allocator.Allocator
-	Replica        *replica.Replica
-	Loop           env.Loop
-	Logger         *slog.Logger
+	// WasMember means that the host's state had a cluster at the start of this process.
+	WasMember bool
+	Allocator *allocator.Allocator
+	Loop      env.Loop
+	Logger    *slog.Logger
 	// HandleGrowth is called after each write, outside the event loop.
 	HandleGrowth func()
 }
@@ -51,52 +47,85 @@ type Recorder struct {
 
 	// inputMutex guards the events that do not come from the allocator. It is never held during I/O.
 	inputMutex    sync.Mutex
-	pending       []timeline.Event
+	pending       []pendingEvent
 	hasOverflowed bool
-	// owned holds the addresses whose owner is this host, after all of pending.
-	owned block.Set
+	// accounted holds the spans of the Gained events, after all of pending.
+	accounted block.Set
+	scope     recordingScope
 
 	// writeMutex guards the later fields.
 	writeMutex  sync.Mutex
 	isClosed    bool
 	allocations *allocator.EventQueue
-	// state is nil until the first write.
+	// state has all events up to end.
 	state *timeline.State
-	// initial, if not nil, holds the events that replace state before the next write.
-	initial []timeline.Event
-	// end is the time up to which state has all events.
-	end timeline.Time
-	// segment has size bytes, or none if the next write must begin another segment.
-	segment         timeline.SegmentID
-	size, sizeLimit int64
-	failedAt        time.Time
+	end   timeline.Time
+	// previousState is the last that an earlier process has recorded. It is nil once it has been used.
+	previousState *timeline.State
+	// writtenScope applies to segment, whose Size is 0 if the next write must begin another.
+	writtenScope recordingScope
+	segment      timeline.Segment
+	sizeLimit    int64
+	// usedStarts holds the start of each segment of this process.
+	usedStarts map[timeline.Time]bool
+	// retryAt is the loop time of the next write after a failure, or 0.
+	retryAt time.Duration
+	// setting is the current one of the wall clock. formerSettings is empty until a step.
+	setting        *clockSetting
+	formerSettings []*clockSetting
 }
 
-// StartRecorder runs on the event loop, before the first request.
+// recordingScope is what a segment's events refer to, and can prove. A segment has only one.
+type recordingScope struct {
+	// cluster is 0 until the host knows one. Nothing is written before.
+	cluster replica.ClusterID
+	trust   stateTrust
+}
+
+type pendingEvent struct {
+	timeline.Event
+	loopTime time.Duration
+}
+
+// StartRecorder must precede the first request.
 func StartRecorder(config RecorderConfig) *Recorder {
-	r := &Recorder{RecorderConfig: config}
+	r := &Recorder{RecorderConfig: config, usedStarts: map[timeline.Time]bool{}}
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	r.timer = wakeup.AfterFunc(batchDelay, func() { go r.writeEvents(batchDelay) })
-	r.recordOwnership(config.Replica.Ring().ListNodeRanges(config.Source.Node))
-	config.Replica.Subscribe(func(change replica.Change) { r.recordOwnership(change.Changed) })
+	r.timer = r.Store.clock.startTimer(batchDelay, func() { r.FlushEvents() })
+	origin, loopTime := r.readClocks()
+	r.setting = &clockSetting{origin: origin, since: loopTime}
 	r.beginRecording()
 	return r
 }
 
+// readClocks returns the wall time of loop time 0, and the loop time.
+func (r *Recorder) readClocks() (origin time.Time, loopTime time.Duration) {
+	// A pause of the process between the two readings would look like a step.
+	for {
+		before, wallTime := r.Loop.Now(), r.Store.clock.readWallTime()
+		if loopTime = r.Loop.Now(); loopTime-before < time.Millisecond {
+			return wallTime.Add(-loopTime), loopTime
+		}
+	}
+}
+
+func (r *Recorder) scheduleWrite() { r.timer.Reset(r.Store.clock.computeWriteDelay()) }
+
 // beginRecording discards the waiting events, and takes the current state instead.
 func (r *Recorder) beginRecording() {
 	var held []allocator.Allocation
-	r.allocations, held = r.Allocator.RecordEvents(func() { r.timer.Reset(computeWriteDelay()) })
+	r.allocations, held = r.Allocator.RecordEvents(r.scheduleWrite)
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
-	r.end = max(r.end, timeline.ConvertTime(time.Now()))
-	r.pending, r.hasOverflowed, r.initial, r.size = nil, false, []timeline.Event{}, 0
-	for span := range r.owned.Spans() {
-		r.initial = append(r.initial, timeline.Event{Kind: timeline.Gained, Offset: span.First, End: span.End})
+	origin, loopTime := r.readClocks()
+	r.state, r.end = &timeline.State{}, max(r.end, timeline.ConvertTime(origin.Add(loopTime)))
+	r.pending, r.hasOverflowed, r.segment.Size = nil, false, 0
+	for span := range r.accounted.Spans() {
+		r.state.Apply(timeline.Event{Kind: timeline.Gained, Offset: span.First, End: span.End})
 	}
 	for _, allocation := range held {
-		r.initial = append(r.initial, convertAllocation(timeline.Held, r.end, allocation))
+		r.state.Apply(convertAllocation(timeline.Held, r.end, allocation))
 	}
 }
 
@@ -104,143 +133,152 @@ func convertAllocation(kind timeline.EventKind, at timeline.Time, allocation all
 	event := timeline.Event{Kind: kind, Time: at, Offset: allocation.Offset}
 	if kind != timeline.Released {
 		event.Container = timeline.Container{ID: allocation.ID, Name: allocation.Name, PodUID: allocation.PodUID}
+		event.Identity = allocation.Identity
+	}
+	// An imported container had its address before its allocation.
+	if kind == timeline.Allocated && allocation.Kind.IsImported() {
+		event.Kind = timeline.Held
 	}
 	return event
 }
 
-// recordOwnership sees every record of the fleet, and nearly all concern other hosts.
-func (r *Recorder) recordOwnership(records ring.Records) {
+// setCluster is safe for concurrent use, and never blocks.
+func (r *Recorder) setCluster(cluster replica.ClusterID, trust stateTrust) {
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
-	for _, record := range records {
-		event := timeline.Event{Kind: timeline.Gained, Offset: record.First, End: record.End}
-		switch {
-		case record.Owner.Node == r.Source.Node && r.owned.CountInSpan(record.Span) < record.Count():
-			r.owned.AddSpan(record.Span)
-		case record.Owner.Node != r.Source.Node && r.owned.CountInSpan(record.Span) > 0:
-			event.Kind = timeline.Lost
-			r.owned.RemoveSpan(record.Span)
-		default:
-			continue
-		}
-		event.RecordVersion = uint64(record.Version.Generation)<<32 | uint64(record.Version.Counter)
-		r.queueEvent(event)
+	if next := (recordingScope{cluster, trust}); next != r.scope {
+		r.scope = next
+		r.scheduleWrite()
 	}
 }
 
 // RecordDiagnosis is safe for concurrent use, and never blocks.
 func (r *Recorder) RecordDiagnosis(holder timeline.Container, diagnosis timeline.Diagnosis) {
-	r.inputMutex.Lock()
-	defer r.inputMutex.Unlock()
 	r.queueEvent(timeline.Event{Kind: timeline.Diagnosed, Container: holder, Diagnosis: &diagnosis})
 }
 
-// queueEvent needs inputMutex.
 func (r *Recorder) queueEvent(event timeline.Event) {
+	r.inputMutex.Lock()
+	defer r.inputMutex.Unlock()
+	if span := block.NewSpan(event.Offset, event.End); event.Kind == timeline.Gained {
+		r.accounted.AddSpan(span)
+	} else if event.Kind == timeline.Lost {
+		r.accounted.RemoveSpan(span)
+	}
 	if len(r.pending) == allocator.MaxEventCount {
 		r.hasOverflowed = true
 		return
 	}
-	event.Time = timeline.ConvertTime(time.Now())
-	r.pending = append(r.pending, event)
+	r.pending = append(r.pending, pendingEvent{event, r.Loop.Now()})
 	if len(r.pending) == 1 {
-		r.timer.Reset(computeWriteDelay())
+		r.scheduleWrite()
 	}
 }
 
-// FlushEvents implements timeline.Host. It first lets the latest requests set their attributes.
-func (r *Recorder) FlushEvents() timeline.SegmentID {
-	time.Sleep(batchDelay)
-	return r.writeEvents(batchDelay)
-}
-
-// FlushNow writes all events, before the daemon stops.
-func (r *Recorder) FlushNow() { r.writeEvents(0) }
-
 // Close writes the last events. It must follow the last request.
 func (r *Recorder) Close() {
-	r.writeEvents(0)
+	r.FlushEvents()
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	r.isClosed = true
 	r.timer.Stop()
 }
 
-// writeEvents stores the events that are at least minAge old. It returns their segment, or zero after a failure.
-func (r *Recorder) writeEvents(minAge time.Duration) timeline.SegmentID {
+// FlushEvents implements timeline.Host. Its result is zero after a failure.
+func (r *Recorder) FlushEvents() timeline.Segment {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	if r.isClosed {
-		return timeline.SegmentID{}
+		return timeline.Segment{}
 	}
 	// An event that arrives from now on shortens this delay.
 	r.timer.Reset(idleBatchInterval)
-	r.applyInitialEvents()
-	batch, hasLaterEvents, hasLostEvents := r.takeBatch(minAge)
-	if hasLaterEvents || hasLostEvents {
-		r.timer.Reset(computeWriteDelay())
+	origin, loopTime := r.readClocks()
+	if !r.setting.isMatching(origin) {
+		r.finishBeforeStep(origin, loopTime)
 	}
-	if hasLostEvents {
-		r.Logger.Warn("the address history has a gap, because its disk is too slow")
-		r.allocations.Close()
-		r.beginRecording()
-		return timeline.SegmentID{}
+	r.writeBatch(origin, loopTime, true)
+	if r.segment.Size == 0 {
+		return timeline.Segment{}
 	}
-	if time.Since(r.failedAt) >= writeRetryDelay {
-		if err := r.appendBatch(batch); err != nil {
-			if r.failedAt.IsZero() {
-				r.Logger.Warn("cannot write the address history, so it will have a gap", "error", err)
-			}
-			r.failedAt, r.size = time.Now(), 0
-		}
-	}
-	for _, event := range batch.Events {
-		r.state.Apply(event)
-	}
-	r.end = batch.End
-	if r.size == 0 {
-		return timeline.SegmentID{}
-	}
-	r.failedAt = time.Time{}
 	r.HandleGrowth()
 	return r.segment
 }
 
-// applyInitialEvents keeps the start and the pod of each allocation that an earlier segment has.
-func (r *Recorder) applyInitialEvents() {
-	if r.state == nil {
-		r.state = r.loadPreviousState()
-	}
-	if r.initial == nil {
-		return
-	}
-	next := &timeline.State{}
-	for _, event := range r.initial {
-		if event.Kind == timeline.Held {
-			event = r.state.CompleteHeld(event)
-		}
-		next.Apply(event)
-	}
-	r.state, r.initial = next, nil
+// finishBeforeStep ends the segment on its own clock, and makes the next one independent of it.
+func (r *Recorder) finishBeforeStep(origin time.Time, loopTime time.Duration) {
+	// The step may be a suspension of the machine, at any time since the last write.
+	r.writeBatch(r.setting.origin, loopTime, false)
+	r.changeSetting(origin, loopTime)
+	r.end, r.segment.Size = timeline.ConvertTime(origin.Add(loopTime)), 0
+	r.state.ResetStarts(r.end)
 }
 
-func (r *Recorder) loadPreviousState() *timeline.State {
-	if err := r.Store.Load(); err != nil {
-		r.Logger.Warn("cannot read the address history", "error", err)
+// writeBatch stores the events up to loopTime. Unless isProven, the segment's end does not advance.
+func (r *Recorder) writeBatch(origin time.Time, loopTime time.Duration, isProven bool) {
+	now := max(r.end, timeline.ConvertTime(origin.Add(loopTime)))
+	if !r.applyScope(now) {
+		return
 	}
-	state, segments := &timeline.State{}, r.Store.List()
-	index := slices.IndexFunc(segments, func(segment timeline.Segment) bool { return segment.ID.Source == r.Source })
-	if index < 0 {
-		return state
+	events, hasLostEvents := r.takeEvents(origin, loopTime)
+	if hasLostEvents {
+		r.Logger.Warn("the address history has a gap, because its disk is too slow")
+		r.allocations.Close()
+		earlier := r.state
+		r.beginRecording()
+		r.state.CopyStarts(earlier)
+		r.scheduleWrite()
+		return
 	}
-	r.segment = segments[index].ID
-	data, _ := r.Store.Read(r.segment, 0, math.MaxInt64) // Without it, allocations have no known start.
-	for batch := range timeline.DecodeBatches(data) {
-		for _, event := range batch.Events {
-			state.Apply(event)
+	batch := &timeline.Batch{End: r.end, Events: events}
+	if isProven {
+		batch.End = now
+	}
+	if loopTime >= r.retryAt {
+		err := r.appendBatch(batch)
+		if errors.Is(err, errSegmentChanged) {
+			err = r.appendBatch(batch)
 		}
+		r.recordResult(err, writtenSegment{r.segment, batch.End}, loopTime)
 	}
-	return state
+	for _, event := range events {
+		r.state.Apply(event)
+	}
+	r.end = batch.End
+}
+
+func (r *Recorder) recordResult(err error, written writtenSegment, loopTime time.Duration) {
+	if err == nil {
+		r.retryAt = 0
+		r.setting.recordWrite(written, loopTime)
+		return
+	}
+	if r.retryAt == 0 {
+		r.Logger.Warn("cannot write the address history, so it will have a gap", "error", err)
+	}
+	r.retryAt = loopTime + writeRetryDelay
+}
+
+// applyScope prepares a segment for the current scope. It returns false while the host has no cluster.
+func (r *Recorder) applyScope(now timeline.Time) (hasCluster bool) {
+	r.inputMutex.Lock()
+	current := r.scope
+	r.inputMutex.Unlock()
+	if current.cluster == 0 {
+		r.end = now
+		return false
+	}
+	if r.writtenScope.cluster == 0 {
+		r.openStore(current.cluster, now)
+	}
+	if current != r.writtenScope {
+		r.writtenScope, r.segment.Size = current, 0
+	}
+	if current.trust == confirmed && r.previousState != nil && !r.setting.followsStep {
+		r.state.CopyStarts(r.previousState)
+		r.previousState = nil
+	}
+	return true
 }
 
 var eventKinds = map[allocator.EventKind]timeline.EventKind{
@@ -248,58 +286,34 @@ var eventKinds = map[allocator.EventKind]timeline.EventKind{
 	allocator.Named: timeline.Named, allocator.Released: timeline.Released,
 }
 
-func (r *Recorder) takeBatch(minAge time.Duration) (batch *timeline.Batch, hasLaterEvents, hasLostEvents bool) {
-	now, loopTime := time.Now(), r.Loop.Now()
-	batch = &timeline.Batch{End: max(r.end, timeline.ConvertTime(now.Add(-minAge)))}
+// takeEvents returns the events up to loopTime. Those of allocations are first, so that no prefix shows an allocated address as free.
+func (r *Recorder) takeEvents(origin time.Time, loopTime time.Duration) (taken []timeline.Event, hasLostEvents bool) {
 	buffer := make([]allocator.Event, recorderBufferSize)
 	for {
-		events, waitingCount, droppedCount := r.allocations.TakeEvents(buffer, loopTime-minAge)
+		events, waitingCount, droppedCount := r.allocations.TakeEvents(buffer, loopTime)
 		for _, event := range events {
-			at := timeline.ConvertTime(now.Add(event.Time - loopTime))
-			batch.Events = append(batch.Events, convertAllocation(eventKinds[event.Kind], at, event.Allocation))
+			taken = append(taken, convertAllocation(eventKinds[event.Kind], timeline.ConvertTime(origin.Add(event.Time)), event.Allocation))
 		}
-		hasLaterEvents, hasLostEvents = waitingCount > 0, hasLostEvents || droppedCount > 0
+		hasLostEvents = hasLostEvents || droppedCount > 0
 		if len(events) < len(buffer) {
+			if waitingCount > 0 {
+				r.scheduleWrite()
+			}
 			break
 		}
 		runtime.Gosched()
 	}
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
-	count := 0
-	for count < len(r.pending) && r.pending[count].Time <= batch.End {
-		count++
+	for ; len(r.pending) > 0 && r.pending[0].loopTime <= loopTime; r.pending = r.pending[1:] {
+		event := r.pending[0].Event
+		event.Time = timeline.ConvertTime(origin.Add(r.pending[0].loopTime))
+		taken = append(taken, event)
 	}
-	batch.Events, r.pending = append(batch.Events, r.pending[:count]...), slices.Delete(r.pending, 0, count)
-	return batch, hasLaterEvents || len(r.pending) > 0, hasLostEvents || r.hasOverflowed
-}
-
-// appendBatch begins a segment at r.end if necessary. r.state does not include batch yet.
-func (r *Recorder) appendBatch(batch *timeline.Batch) error {
-	var data []byte
-	age := time.Duration(batch.End-r.segment.Start) * time.Millisecond
-	if r.size == 0 || r.size > r.sizeLimit || age > timeline.MaxSegmentAge {
-		r.segment = timeline.SegmentID{Source: r.Source, Start: max(r.end, r.segment.Start+1)}
-		checkpoint := timeline.Batch{End: r.end, Events: r.state.ListCheckpoint(r.end), HostName: r.HostName, Site: r.Site}
-		data = checkpoint.Encode()
-		r.size, r.sizeLimit = 0, int64(len(data))+maxSegmentGrowth
+	if len(r.pending) > 0 {
+		r.scheduleWrite()
+	} else {
+		r.pending = nil
 	}
-	data = appendInParts(data, batch, r.end)
-	size, err := r.Store.Append(r.segment, r.size, data)
-	if err == nil && size != r.size+int64(len(data)) {
-		err = fmt.Errorf("segment %s was deleted; --history-max-mib may be too low", formatFileName(r.segment))
-	}
-	r.size = size
-	return err
-}
-
-// appendInParts encodes batch, which follows previousEnd, as several batches. It yields between them,
-// because the requests that are queued on this processor would otherwise wait for all.
-func appendInParts(data []byte, batch *timeline.Batch, previousEnd timeline.Time) []byte {
-	events := batch.Events
-	for ; len(events) > batchSize; events = events[batchSize:] {
-		data = append(data, (&timeline.Batch{End: previousEnd, Events: events[:batchSize]}).Encode()...)
-		runtime.Gosched()
-	}
-	return append(data, (&timeline.Batch{End: batch.End, Events: events}).Encode()...)
+	return taken, hasLostEvents || r.hasOverflowed
 }

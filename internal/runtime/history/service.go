@@ -17,7 +17,7 @@ type Service struct {
 	Searcher  *timeline.Searcher
 	Diagnoser *Diagnoser
 
-	loop env.Loop
+	local timeline.Host
 	// recorder is nil if the history is off.
 	recorder   *Recorder
 	replicator *timeline.Replicator
@@ -28,24 +28,41 @@ func StartService(
 	environment *env.Environment, host *node.Node, store *Store, runInBackground func(work, done func()),
 ) *Service {
 	peer := host.Peer()
-	s := &Service{loop: environment.Loop}
-	local := timeline.Host{
+	s := &Service{local: timeline.Host{
 		Environment: environment, Network: host.Network, State: host.Replica, Store: store, RunInBackground: runInBackground,
 		Self:        timeline.Source{Node: peer.Node, SiteHash: timeline.HashSite(peer.Site)},
-		FlushEvents: func() timeline.SegmentID { return timeline.SegmentID{} },
-	}
-	s.replicator = timeline.NewReplicator(local)
+		FlushEvents: func() timeline.Segment { return timeline.Segment{} },
+		Yield:       store.clock.paceSearch, Retention: store.limits.Retention,
+	}}
+	s.replicator = timeline.NewReplicator(s.local)
 	if store.limits.Retention > 0 {
+		// The first frame to a peer makes the identities of earlier allocations durable.
+		if sequence := host.Allocator.EnableIdentities(1 + environment.Random.Uint64()>>1); sequence > 0 {
+			environment.Log.RaiseBarrierTo(sequence)
+		}
 		s.recorder = StartRecorder(RecorderConfig{
-			Store: store, Source: local.Self, HostName: peer.Name, Site: peer.Site, Allocator: host.Allocator,
-			Replica: host.Replica, Loop: environment.Loop, Logger: environment.Logger, HandleGrowth: s.replicator.NotifyGrowth,
+			Store: store, Source: s.local.Self, HostName: peer.Name, Site: peer.Site, WasMember: host.Replica.Genesis() != nil,
+			Allocator: host.Allocator, Loop: environment.Loop, Logger: environment.Logger, HandleGrowth: s.replicator.NotifyGrowth,
 		})
-		local.FlushEvents = s.recorder.FlushEvents
+		startAccountant(host, s.recorder)
+		s.local.FlushEvents = s.recorder.FlushEvents
 	} else {
 		runInBackground(func() { _ = store.Load() }, func() {}) // It deletes the earlier history.
 	}
-	s.Searcher, s.Diagnoser = timeline.NewSearcher(local), NewDiagnoser(environment.Logger, s.recorder)
+	s.Searcher, s.Diagnoser = timeline.NewSearcher(s.local), NewDiagnoser(environment.Logger, s.recorder)
 	return s
+}
+
+// HandOver runs on the event loop of a host that has left. It calls done once other hosts have all its segments, or refuse them.
+func (s *Service) HandOver(done func()) {
+	s.local.RunInBackground(s.Close, func() {
+		s.replicator.HandOver(func(refusedCount int) {
+			if refusedCount > 0 {
+				s.local.Environment.Logger.Warn("no reachable host has accepted a part of the address history", "segment_count", refusedCount)
+			}
+			done()
+		})
+	})
 }
 
 // CopyLastEvents gives the next holder the events so far, because a host that stops may never return.
@@ -56,13 +73,13 @@ func (s *Service) CopyLastEvents(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	go func() {
-		s.recorder.FlushNow()
-		s.loop.Post(func() { s.replicator.Flush(cancel) })
+		s.recorder.FlushEvents()
+		s.local.Environment.Post(func() { s.replicator.Flush(cancel) })
 	}()
 	<-ctx.Done()
 }
 
-// Close must follow the last request.
+// Close must follow the last allocation.
 func (s *Service) Close() {
 	if s.recorder != nil {
 		s.recorder.Close()

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -55,13 +57,16 @@ var DefaultLimits = Limits{Retention: 30 * 24 * time.Hour, MaxMiB: 256}
 type Store struct {
 	directory string
 	limits    Limits
-	// measureFreeBytes is replaced in tests.
+	// clock and measureFreeBytes are replaced in tests.
+	clock            clock
 	measureFreeBytes func() (int64, error)
 
 	// writeMutex orders the changes of the directory, and guards expiredUntil.
 	writeMutex sync.Mutex
 	// expiredUntil is the start of the newest segment that was deleted for Limits.MaxMiB.
 	expiredUntil timeline.Time
+
+	generation atomic.Uint64
 
 	// indexMutex is never held during I/O. A change of segments needs both mutexes.
 	indexMutex sync.Mutex
@@ -71,31 +76,55 @@ type Store struct {
 
 // NewStore returns an empty store. Load adds the segments in dataDirectory.
 func NewStore(dataDirectory string, limits Limits) *Store {
-	return &Store{
-		directory: filepath.Join(dataDirectory, DirectoryName), limits: limits,
+	s := &Store{
+		directory: filepath.Join(dataDirectory, DirectoryName), limits: limits, clock: &systemClock{},
 		measureFreeBytes: func() (int64, error) {
 			var status unix.Statfs_t
 			err := unix.Statfs(dataDirectory, &status)
 			return int64(status.Bavail) * status.Bsize, err
 		},
 	}
+	// The files are never synced, so each start may follow a loss.
+	s.generation.Store(rand.Uint64())
+	return s
 }
 
-// Load reads the list of files, and ignores those with other names.
+// GetGeneration implements timeline.Store.
+func (s *Store) GetGeneration() uint64 { return s.generation.Load() }
+
+// Load implements timeline.Store. It ignores files with other names.
 func (s *Store) Load() error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	entries, err := os.ReadDir(s.directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err := s.readDirectory(); err != nil {
+		return err
 	}
+	_, err := s.deleteExpired(0)
+	return err
+}
+
+// readDirectory replaces the index. It needs writeMutex.
+func (s *Store) readDirectory() error {
+	entries, err := os.ReadDir(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var segments []timeline.Segment
+	sizes := make(map[timeline.SegmentID]int64, len(entries))
 	for _, entry := range entries {
 		id, isSegment := parseFileName(entry.Name())
-		if status, statErr := entry.Info(); isSegment && statErr == nil {
-			s.setSize(id, status.Size())
+		if status, statErr := entry.Info(); isSegment && statErr == nil && status.Size() > 0 {
+			segments, sizes[id] = append(segments, timeline.Segment{ID: id, Size: status.Size()}), status.Size()
 		}
 	}
-	return errors.Join(err, s.deleteExpired(0))
+	slices.SortFunc(segments, func(first, second timeline.Segment) int { return compareSegments(first, second.ID) })
+	if slices.ContainsFunc(s.segments, func(known timeline.Segment) bool { return sizes[known.ID] < known.Size }) {
+		s.generation.Add(1)
+	}
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	s.segments = segments
+	return nil
 }
 
 func formatFileName(id timeline.SegmentID) string {
@@ -147,58 +176,90 @@ func (s *Store) getSize(id timeline.SegmentID) int64 {
 
 // Read implements timeline.Store.
 func (s *Store) Read(id timeline.SegmentID, offset, maxBytes int64) ([]byte, error) {
-	data := make([]byte, max(0, min(s.getSize(id)-offset, maxBytes)))
-	if len(data) == 0 {
-		return nil, nil
-	}
-	file, err := os.Open(s.getPath(id))
-	if err != nil {
-		return nil, err
-	}
-	count, err := io.ReadFull(io.NewSectionReader(file, offset, int64(len(data))), data)
-	return data[:count], errors.Join(err, file.Close())
+	return s.readFile(id, offset, make([]byte, max(0, min(s.getSize(id)-offset, maxBytes))))
 }
 
-// Append implements timeline.Store.
+// ReadAll implements timeline.Store.
+func (s *Store) ReadAll(id timeline.SegmentID, buffer []byte) ([]byte, error) {
+	size := int(s.getSize(id))
+	return s.readFile(id, 0, slices.Grow(buffer[:0], size)[:size])
+}
+
+// readFile returns the part of data that it has filled.
+func (s *Store) readFile(id timeline.SegmentID, offset int64, data []byte) ([]byte, error) {
+	if len(data) == 0 {
+		return data, nil
+	}
+	count := 0
+	file, err := os.Open(s.getPath(id))
+	if err == nil {
+		count, err = file.ReadAt(data, offset)
+		err = errors.Join(err, file.Close())
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
+		err = s.Load()
+	}
+	return data[:count], err
+}
+
+// Append implements timeline.Store. It trusts only the file's own size, because a backup may have been copied over it.
 func (s *Store) Append(id timeline.SegmentID, offset int64, data []byte) (int64, error) {
+	if s.limits.Retention == 0 {
+		return 0, errors.New("the history is off")
+	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if !s.isExpired(id) {
-		if err := s.deleteExpired(int64(len(data))); err != nil {
-			return 0, err
-		}
+	size, err := s.measureSize(id)
+	if err != nil {
+		return 0, err
 	}
-	size := s.getSize(id)
+	if offset != size || id.Start < s.computeOldestStart() {
+		data = nil
+	}
+	oldestStart, err := s.deleteExpired(int64(len(data)))
 	switch {
-	case s.isExpired(id):
+	case err != nil:
+		return 0, err
+	case id.Start < oldestStart:
 		return timeline.ExpiredSize, nil
-	case offset != size || len(data) == 0:
+	case len(data) == 0:
 		return size, nil
 	}
-	if err := s.writeFile(id, offset, data); err != nil {
+	if err := s.checkFreeSpace(); err != nil {
+		return 0, err
+	}
+	if err := s.appendToFile(id, data); err != nil {
 		return 0, err
 	}
 	s.setSize(id, size+int64(len(data)))
-	return size + int64(len(data)), nil
+	return s.measureSize(id)
 }
 
-// writeFile does not create the data directory, whose deletion the daemon must notice.
-func (s *Store) writeFile(id timeline.SegmentID, offset int64, data []byte) error {
-	flags := os.O_WRONLY
-	if offset == 0 {
-		flags |= os.O_CREATE
+// measureSize returns the size of a segment's file, and corrects the index if that differs. It needs writeMutex.
+func (s *Store) measureSize(id timeline.SegmentID) (size int64, _ error) {
+	if status, err := os.Stat(s.getPath(id)); err == nil {
+		size = status.Size()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if size != s.getSize(id) {
+		return size, s.readDirectory()
+	}
+	return size, nil
+}
+
+// appendToFile does not create the data directory, whose deletion the daemon must notice.
+func (s *Store) appendToFile(id timeline.SegmentID, data []byte) error {
+	if s.getSize(id) == 0 {
 		if err := os.Mkdir(s.directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	file, err := os.OpenFile(s.getPath(id), flags, 0o600)
-	if errors.Is(err, fs.ErrNotExist) {
-		s.setSize(id, 0)
-	}
+	file, err := os.OpenFile(s.getPath(id), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(data, offset)
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }
 
@@ -215,39 +276,4 @@ func (s *Store) deleteFile(id timeline.SegmentID) error {
 	}
 	s.setSize(id, 0)
 	return nil
-}
-
-func (s *Store) isExpired(id timeline.SegmentID) bool {
-	oldestStart := timeline.ConvertTime(time.Now().Add(-s.limits.Retention).Add(-timeline.MaxSegmentAge))
-	return s.limits.Retention == 0 || id.Start < oldestStart || id.Start <= s.expiredUntil
-}
-
-// deleteExpired makes room for addedBytes. A full disk deletes nothing, because the history is then
-// rarely the cause, but it stops all writes.
-func (s *Store) deleteExpired(addedBytes int64) error {
-	totalBytes := addedBytes
-	for _, segment := range s.segments {
-		totalBytes += segment.Size
-	}
-	for len(s.segments) > 0 {
-		oldest := s.segments[len(s.segments)-1]
-		if totalBytes > s.limits.MaxMiB<<20 {
-			s.expiredUntil = max(s.expiredUntil, oldest.ID.Start)
-		} else if !s.isExpired(oldest.ID) {
-			break
-		}
-		if err := s.deleteFile(oldest.ID); err != nil {
-			return err
-		}
-		totalBytes -= oldest.Size
-	}
-	if addedBytes == 0 {
-		return nil
-	}
-	freeBytes, err := s.measureFreeBytes()
-	if err == nil && freeBytes < minFreeBytes {
-		return fmt.Errorf("the file system of %s has %d free bytes; the history leaves %d to the state",
-			s.directory, freeBytes, minFreeBytes)
-	}
-	return err
 }

@@ -35,22 +35,56 @@ func TestAppendAtAnotherOffsetOnlyReturnsTheSize(t *testing.T) {
 	require.Equal(t, "bcd", string(data))
 }
 
+// appendDailySegments adds segments that begin 0 to dayCount-1 days and an hour ago, oldest first.
+func appendDailySegments(t *testing.T, store *Store, dayCount int) {
+	for day := dayCount - 1; day >= 0; day-- {
+		require.EqualValues(t, 1, mustAppend(t, store, newSegmentID(time.Duration(24*day+1)*time.Hour), 0, []byte("a")))
+	}
+}
+
 func TestLimitsDeleteTheOldestSegmentsForGood(t *testing.T) {
 	directory := t.TempDir()
 	store := NewStore(directory, Limits{Retention: 72 * time.Hour, MaxMiB: 8})
+	appendDailySegments(t, store, 4)
 	require.EqualValues(t, timeline.ExpiredSize, mustAppend(t, store, newSegmentID(97*time.Hour), 0, []byte("a")))
 	ids := []timeline.SegmentID{newSegmentID(95 * time.Hour), newSegmentID(50 * time.Hour), newSegmentID(0)}
 	for _, id := range ids {
-		mustAppend(t, store, id, 0, make([]byte, 3<<20))
+		require.EqualValues(t, 3<<20, mustAppend(t, store, id, 0, make([]byte, 3<<20)))
 	}
-	require.Equal(t, []timeline.Segment{{ID: ids[2], Size: 3 << 20}, {ID: ids[1], Size: 3 << 20}}, store.List())
+	require.Len(t, store.List(), 6)
+	require.NoFileExists(t, store.getPath(ids[0]))
 	require.EqualValues(t, timeline.ExpiredSize, mustAppend(t, store, ids[0], 0, []byte("a")))
 
 	require.NoError(t, NewStore(directory, Limits{Retention: 24 * time.Hour, MaxMiB: 8}).Load())
 	entries, err := os.ReadDir(store.directory)
 	require.NoError(t, err)
-	require.Len(t, entries, 1)
+	require.Len(t, entries, 3, "only the segments of 0, 1 and 25 hours ago remain")
 }
+
+// N525: 25 s of a clock that was 60 days ahead deleted every segment.
+func TestOnlyRecordedTimeExpiresASegment(t *testing.T) {
+	clock := &offsetClock{}
+	store := NewStore(t.TempDir(), DefaultLimits)
+	store.clock = clock
+	appendDailySegments(t, store, 31)
+	clock.offset = 60 * 24 * time.Hour
+	mustAppend(t, store, newSegmentID(-clock.offset), 0, []byte("a"))
+	require.NoError(t, store.Load())
+	require.Len(t, store.List(), 32)
+
+	for day := range 40 {
+		clock.offset = time.Duration(day) * 24 * time.Hour
+		mustAppend(t, store, newSegmentID(-clock.offset), 0, []byte("a"))
+	}
+	require.Len(t, store.List(), 32, "31 days, and the segment of the wrong clock")
+}
+
+type offsetClock struct {
+	systemClock
+	offset time.Duration
+}
+
+func (c *offsetClock) readWallTime() time.Time { return time.Now().Add(c.offset) }
 
 func TestHistoryLeavesFreeSpaceToTheState(t *testing.T) {
 	store := NewStore(t.TempDir(), DefaultLimits)
