@@ -140,6 +140,47 @@ func TestRestartedDonorReportsAGapForAnUnreachableOwner(t *testing.T) {
 	require.False(t, result.IsComplete)
 }
 
+func TestHistoryCrossesAnUpgradeAndARollback(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 3)
+	host, upgradedPeer, oldPeer := f.FindHost("a1"), f.FindHost("a2"), f.FindHost("a3")
+	f.upgradeHost(upgradedPeer)
+	address, heldAt := host.ClaimAddress("old", netip.Addr{}).Address, map[string]time.Time{}
+	replaceHolder := func(previous, next string) {
+		time.Sleep(50 * time.Millisecond)
+		heldAt[previous] = time.Now().Add(-25 * time.Millisecond)
+		require.Equal(t, localapi.OK, host.Release(previous).Outcome)
+		require.Equal(t, localapi.OK, host.ClaimAddress(next, address).Outcome)
+		// A search makes the host write its events before it is killed.
+		_, err := client.Post[api.History](t.Context(), client.New(host.RuntimeDirectory), api.HistoryPath, api.HistoryRequest{Name: next})
+		require.NoError(t, err)
+	}
+	replaceHolder("old", "upgraded")
+	f.upgradeHost(host)
+	replaceHolder("upgraded", "restarted")
+	require.NoError(t, host.Kill())
+	time.Sleep(50 * time.Millisecond)
+	downAt := time.Now()
+	f.startServing(host)
+	replaceHolder("restarted", "rolled-back")
+	heldAt["restarted"] = downAt
+	host.RollBack()
+	f.startServing(host)
+	replaceHolder("rolled-back", "last")
+	f.upgradeHost(host)
+
+	for _, asker := range []*cluster.Host{host, upgradedPeer, oldPeer} {
+		for id, at := range heldAt {
+			request := api.HistoryRequest{Address: address, At: at}
+			result, err := client.Post[api.History](t.Context(), client.New(asker.RuntimeDirectory), api.HistoryPath, request)
+			require.NoError(t, err)
+			require.True(t, result.IsComplete, "%s on %s: %+v", id, asker.Name, result)
+			require.Len(t, result.Allocations, 1, "%s on %s", id, asker.Name)
+			require.Equal(t, id, result.Allocations[0].ID)
+		}
+	}
+}
+
 // checkLookup allows for the rounding of times to milliseconds.
 func checkLookup(t *testing.T, observed []*observedAllocation, address netip.Addr, at time.Time, result api.History) {
 	const tolerance = 2 * time.Millisecond

@@ -122,8 +122,14 @@ func describeSegments(t *testing.T, host *daemontest.Host) (descriptions []strin
 		hash, eventCount := sha256.New(), 0
 		for batch := range timeline.DecodeBatches(data) {
 			_, _ = fmt.Fprintln(hash, int64(batch.End), batch.HostName, batch.Site)
+			if batch.Cluster != 0 {
+				_, _ = fmt.Fprintln(hash, batch.Cluster, batch.IsDiscontinuous)
+			}
 			for _, event := range batch.Events {
 				eventCount++
+				if event.Identity != 0 {
+					_, _ = fmt.Fprintln(hash, event.Identity)
+				}
 				_, _ = fmt.Fprintln(hash, uint8(event.Kind), int64(event.Time), event.Offset, event.End, event.RecordVersion, event.ID, event.Name, event.PodUID)
 				if diagnosis := event.Diagnosis; diagnosis != nil {
 					_, _ = fmt.Fprintln(hash, diagnosis.Code, diagnosis.Cause, diagnosis.Total, diagnosis.Disk, diagnosis.Gate, diagnosis.Peers)

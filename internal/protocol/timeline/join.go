@@ -47,12 +47,15 @@ func joinAllocations(periods []segmentPeriod) (joined []segmentPeriod) {
 		groups[key] = append(groups[key], recorded)
 	}
 	for _, group := range groups {
-		if slices.ContainsFunc(group, func(recorded segmentPeriod) bool { return recorded.isProven }) {
-			group = slices.DeleteFunc(group, func(recorded segmentPeriod) bool { return !recorded.isProven })
-		}
 		slices.SortStableFunc(group, func(first, second segmentPeriod) int {
 			return cmp.Compare(first.segment.Segment.Start, second.segment.Segment.Start)
 		})
+		if !slices.ContainsFunc(group, func(recorded segmentPeriod) bool { return recorded.isProven }) {
+			// Times of different clocks cannot be joined, so one period stands for all.
+			joined = append(joined, group[max(0, slices.IndexFunc(group, func(recorded segmentPeriod) bool { return recorded.HasEnded }))])
+			continue
+		}
+		group = slices.DeleteFunc(group, func(recorded segmentPeriod) bool { return !recorded.isProven })
 		joined = append(joined, joinPeriods(group)...)
 	}
 	return joined

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -118,4 +119,70 @@ func FuzzSearchSegment(f *testing.F) {
 			require.False(t, history.IsComplete, "gap %v", gap)
 		}
 	})
+}
+
+// buildChurnSegment returns a segment of about 1 MiB, in which containers have 5,000 addresses in turn.
+func buildChurnSegment() (data []byte) {
+	data = encodeSegment(0, Event{Kind: Gained, End: 1 << 20})
+	for index := Time(0); len(data) < 1<<20; index++ {
+		allocated := Event{Kind: Allocated, Time: 2 * index, Offset: block.Offset(index % 5000), Identity: 1<<62 + uint64(index)}
+		allocated.Container = Container{ID: fmt.Sprintf("cni/pods/%064x/eth0", index), Name: fmt.Sprintf("shop/web-%d.", index)}
+		data = append(data, (&Batch{End: 2*index + 1, Events: []Event{allocated, {Kind: Released, Time: 2*index + 1, Offset: allocated.Offset}}}).Encode()...)
+	}
+	return data
+}
+
+// N526: a search decoded every batch of every segment.
+func TestSearchDecodesOnlyTheBatchesThatCanMatch(t *testing.T) {
+	data := buildChurnSegment()
+	// The offsets have encodings of 1, 2 and 3 bytes.
+	for _, filter := range []Filter{{Offset: 9}, {Offset: 200}, {Offset: 4000}, {Name: "shop/web-4000."}} {
+		decodedCount, expectedCount := 0, 0
+		found := (&storeSearch{filter: filter, yield: func() { decodedCount++ }}).searchSegment(data)
+		var end Time
+		for batch := range DecodeBatches(data) {
+			end = batch.End
+			for _, event := range batch.Events {
+				if event.Kind == Gained && filter.Name == "" || event.Kind == Allocated && filter.matchesContainer(event.Offset, event.Container) {
+					expectedCount++
+				}
+			}
+		}
+		require.Len(t, found.Periods, expectedCount, "%+v", filter)
+		require.True(t, found.Periods[0].HasEnded)
+		require.Equal(t, []int64{int64(len(data)), int64(end)}, []int64{found.Size, int64(found.End)})
+		require.Less(t, decodedCount, 50, "%+v", filter)
+	}
+}
+
+func BenchmarkSearchSegment(b *testing.B) {
+	data, search := buildChurnSegment(), storeSearch{filter: Filter{Offset: 4000}, yield: func() {}}
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		search.searchSegment(data)
+	}
+}
+
+// A release that was not durable, or an old disk, brings an allocation back.
+func TestEndedPeriodHidesNoLaterOne(t *testing.T) {
+	for _, identity := range []uint64{0, 7} {
+		allocated := newAllocation(Allocated, 110, "web")
+		allocated.Identity = identity
+		merged := newMerger(1000)
+		for start, data := range map[Time][]byte{
+			100: encodeSegment(300, allocated, newAllocation(Released, 200, "")),
+			500: encodeSegment(600, allocated),
+			600: encodeSegment(700, allocated),
+		} {
+			found := (&storeSearch{filter: Filter{Offset: searchedOffset}, yield: func() {}}).searchSegment(data)
+			found.Segment.Start = start
+			merged.addMatches(&found)
+		}
+		allocations, _ := merged.listPeriods()
+		var intervals []interval
+		for _, joined := range joinAllocations(allocations) {
+			intervals = append(intervals, joined.getInterval())
+		}
+		require.Equal(t, []interval{{110, 200}, {500, 700}}, intervals)
+	}
 }

@@ -217,7 +217,7 @@ func TestRestoredDiskProvesNothing(t *testing.T) {
 	f := startFleet(t, simulator.Options{Seed: 1}, 3)
 	host := f.Hosts[0]
 	requireClaim(t, host, "web")
-	f.RunFor(time.Second)
+	f.RunFor(10 * time.Minute) // The space of the image no longer moves.
 	image, files := host.Disk.CopyImage(), f.getMachine(host).readFiles()
 	requireRelease(t, host, "web")
 	requireClaim(t, host, "batch")

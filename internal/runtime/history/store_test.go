@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/timeline"
 )
 
@@ -77,6 +78,28 @@ func TestOnlyRecordedTimeExpiresASegment(t *testing.T) {
 		mustAppend(t, store, newSegmentID(-clock.offset), 0, []byte("a"))
 	}
 	require.Len(t, store.List(), 32, "31 days, and the segment of the wrong clock")
+}
+
+// N516: the segments of commit 6a547762 name no cluster, so the others and the host's state decide.
+func TestUnlabeledSegmentsStayOnlyInTheirCluster(t *testing.T) {
+	const cluster, otherCluster = 1, 2
+	for _, test := range []struct {
+		labels        []replica.ClusterID
+		wasMember     bool
+		expectedCount int
+	}{
+		{[]replica.ClusterID{0}, true, 1},
+		{[]replica.ClusterID{0}, false, 0},
+		{[]replica.ClusterID{0, cluster}, false, 2},
+		{[]replica.ClusterID{0, otherCluster, cluster}, true, 1},
+	} {
+		store := NewStore(t.TempDir(), DefaultLimits)
+		for index, label := range test.labels {
+			mustAppend(t, store, newSegmentID(time.Duration(index)*time.Hour), 0, (&timeline.Batch{End: 1, Cluster: label}).Encode())
+		}
+		require.NoError(t, store.deleteForeignSegments(cluster, test.wasMember))
+		require.Len(t, store.List(), test.expectedCount, "%+v", test)
+	}
 }
 
 type offsetClock struct {
