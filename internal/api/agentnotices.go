@@ -6,8 +6,3 @@ import "path/filepath"
 func GetAgentNoticesPath(runtimeDirectory string) string {
 	return filepath.Join(runtimeDirectory, "agent-notices")
 }
-
-// GetDeclaredPoolsPath names the file in which the Kubernetes agent lists the chart's pools, one per line.
-func GetDeclaredPoolsPath(runtimeDirectory string) string {
-	return filepath.Join(runtimeDirectory, "agent-pools")
-}

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -58,8 +57,12 @@ func (app *application) newPoolRemoveCommand() *cobra.Command {
 		Args: requireArguments(cobra.ExactArgs(1)), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request := api.PoolRemoval{Name: arguments[0]}
-			declared, _ := os.ReadFile(api.GetDeclaredPoolsPath(app.runtimeDirectory)) // Only Kubernetes nodes have it.
-			if slices.Contains(strings.Fields(string(declared)), request.Name) {
+			declared, err := app.newClient().ListDeclaredPools(command.Context())
+			if err != nil {
+				return fmt.Errorf("cannot tell whether the Helm chart still declares %q; run the command on a node "+
+					"that reaches the API server: %w", request.Name, err)
+			}
+			if slices.Contains(declared, request.Name) {
 				return fmt.Errorf("the chart's value pools declares %q, so the nodes would add it again; "+
 					"delete that entry with `helm upgrade` first", request.Name)
 			}

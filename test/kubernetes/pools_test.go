@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
 	"ringlet/internal/testing/testbed/recorder"
@@ -36,6 +37,10 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				c.runKubectl("create", "namespace", namespace)
 			}
 			c.runKubectl("annotate", "namespace", "shop", "ringlet/pool=payments")
+			c.runPoolPod("shop", "premature", "a-1", "")
+			c.control.waitForOutput(`the namespace "shop" may not use the pool "payments"`,
+				"kubectl", "--namespace", "shop", "describe", "pod", "premature")
+			c.runKubectl("--namespace", "shop", "delete", "pod", "premature")
 			r = newPodRecorder(c)
 			var endCommands []func()
 			for name, cidr := range map[string]netip.Prefix{"payments": paymentsCIDR, "batch": batchCIDR} {
@@ -46,13 +51,11 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				"pools[1].name=batch", "pools[1].cidrs={"+batchCIDR.String()+"}", "pools[1].namespaces={shop}")
 			for _, node := range c.nodes {
 				node.waitForOutput("2", "sh", "-c", "ringlet pool list | grep -cw active")
-				node.waitForOutput("namespacePools", "cat", "/etc/cni/net.d/10-ringlet.conflist")
 			}
 			for _, end := range endCommands {
 				end()
 			}
 			require.Equal(t, before, listRingletPods())
-			c.nodes["a-1"].waitForOutput("batch", "cat", api.GetDeclaredPoolsPath(api.DefaultRuntimeDirectory))
 			_, err := c.nodes["a-1"].tryCommand("ringlet", "pool", "remove", "batch")
 			require.ErrorContains(t, err, "would add it again")
 		}},
@@ -66,19 +69,40 @@ func TestNamespacesAndPodsUseTheChartsPools(t *testing.T) {
 				"kubectl", "--namespace", "other", "describe", "pod", "intruder")
 			c.runKubectl("--namespace", "other", "delete", "pod", "intruder")
 		}},
-		{"API server outage", func() {
-			node := c.nodes["b-1"]
-			node.runCommand("iptables", "--append", "OUTPUT", "--destination", "192.0.2.1", "--jump", "REJECT")
-			killAgent(node)
-			node.waitForOutput("10.32.", "ringlet", "allocate", "outage")
-			node.runCommand("ringlet", "release", "outage")
-			require.Contains(t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), `"pool":"payments"`)
-			node.runCommand("iptables", "--flush", "OUTPUT")
-		}},
+		{"API server outage", c.checkSandboxRestartWithoutAPIServer},
 		{"split", func() { r.checkSplit() }},
 		{"full pool", func() { r.checkFullPool() }},
 		{"history", func() { r.RequireCleanHistory() }},
 	})
+}
+
+// checkSandboxRestartWithoutAPIServer also restarts the agent, and then finds no pool change possible on that node.
+func (c *cluster) checkSandboxRestartWithoutAPIServer() {
+	node := c.nodes["b-1"]
+	c.runPoolPod("shop", "restarting", "b-1", "batch")
+	c.waitForPodAddress("shop", "restarting")
+	listAllocations := func() []api.Allocation {
+		list, _ := client.Get[api.AllocationList](c.t.Context(), client.New("/proc/"+node.pid+"/root/run/ringlet"), api.AllocationsPath)
+		return slices.DeleteFunc(list.Allocations, func(listed api.Allocation) bool { return listed.Name != "shop/restarting" })
+	}
+	previousID := listAllocations()[0].ID
+	node.runCommand("iptables", "--append", "OUTPUT", "--destination", "192.0.2.1", "--jump", "REJECT")
+	killAgent(node)
+	node.waitForOutput("10.32.", "ringlet", "allocate", "outage")
+	node.runCommand("ringlet", "release", "outage")
+	node.waitForOutput("shop/restarting", "cat", "/var/lib/ringlet/kubernetes-pods.json")
+	node.runCommand("ctr", "--namespace", "k8s.io", "tasks", "kill", "--signal", "KILL", strings.Split(previousID, "/")[2])
+	waitUntil(c.t, func() error {
+		current := listAllocations()
+		if len(current) != 1 || current[0].ID == previousID || !batchCIDR.Contains(current[0].Address) {
+			return fmt.Errorf("the pod has the allocations %v, expected a new one in %s", current, batchCIDR)
+		}
+		return nil
+	})
+	_, err := node.tryCommand("ringlet", "pool", "remove", "batch")
+	require.ErrorContains(c.t, err, "cannot tell whether")
+	node.runCommand("iptables", "--flush", "OUTPUT")
+	c.runKubectl("--namespace", "shop", "delete", "pod", "restarting")
 }
 
 // podRecorder records the pods' addresses as Kubernetes reports them.

@@ -77,7 +77,8 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.runKubectl("--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.runKubectl("--namespace", "kube-system", "delete", "secret/ringlet-key")
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")
-			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings"), "ringlet")
+			// The manual deletes the objects with this label.
+			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings", "--selector", "!ringlet/retained-by"), "ringlet")
 		}},
 	})
 }

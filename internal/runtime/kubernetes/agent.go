@@ -46,7 +46,7 @@ type agent struct {
 	label  *siteLabel
 	keys   *keyStore
 	// pools may be nil.
-	pools *pools.Watcher
+	pools *pools.Service
 	// settings are those of the next daemon. savedSettings were last read from or written to the node's copy.
 	settings, savedSettings settings
 	// daemon is this pod's own in stateRunning, and its fallback in a state that permits one. Otherwise it is nil.

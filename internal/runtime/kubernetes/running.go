@@ -24,8 +24,8 @@ var (
 // daemon is a process that this pod has started.
 type daemon struct {
 	supervisor.Daemon
-	// stopSocket ends serveServiceCIDRs.
-	stopSocket func()
+	// stopSockets ends the agent's services for this process.
+	stopSockets func()
 	// checkTime is when the next checkDaemon is due.
 	checkTime time.Time
 	// isInstalled means that the node has this pod's executables.
@@ -48,13 +48,19 @@ func (a *agent) startDaemon(ctx context.Context, directory string, environment [
 	lacksState := a.record.joinedID != "" && !api.HasState(a.options.dataDirectory, a.options.runtimeDirectory)
 	command.Env = slices.Concat(environment, []string{a.keys.formatVariable()},
 		a.mounts.ListGuardVariables(), a.label.prepareVariables(ctx, lacksState, a.settings.Site))
-	stopSocket := a.serveServiceCIDRs(ctx)
+	stopServiceCIDRs := a.serveServiceCIDRs(ctx)
+	stopPools, err := a.pools.Serve(ctx)
+	a.LogWarning(err)
+	stopSockets := func() {
+		stopServiceCIDRs()
+		stopPools()
+	}
 	process, err := supervisor.StartProcess(command)
 	if err != nil {
-		stopSocket()
+		stopSockets()
 		return err
 	}
-	a.daemon.Store(&daemon{stopSocket: stopSocket, Daemon: supervisor.Daemon{
+	a.daemon.Store(&daemon{stopSockets: stopSockets, Daemon: supervisor.Daemon{
 		Process: process, SocketPath: api.GetSocketPath(a.options.runtimeDirectory),
 		StartTime: time.Now(), AnswerTime: time.Now(),
 	}})
@@ -64,7 +70,7 @@ func (a *agent) startDaemon(ctx context.Context, directory string, environment [
 func (a *agent) stopDaemon() {
 	running := a.daemon.Load()
 	running.Stop()
-	running.stopSocket()
+	running.stopSockets()
 	a.daemon.Store(nil)
 }
 
@@ -98,7 +104,7 @@ func (a *agent) watchDaemon(ctx context.Context, running *daemon) error {
 			return running.Err
 		case <-time.After(supervisor.TickInterval):
 		}
-		if time.Now().Before(running.checkTime) && !a.pools.TakeChange() {
+		if time.Now().Before(running.checkTime) {
 			continue
 		}
 		if err := a.checkDaemon(ctx, running); err != nil {
@@ -131,6 +137,7 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 		return nil
 	}
 	a.keys.reloadKeys(running.Process)
+	a.pools.ObserveStatus(status)
 	isMember := a.record.observeDaemon(status.ClusterID, a.settings.ClusterID)
 	a.settings.Site = cmp.Or(status.Site, a.settings.Site)
 	a.updateNode(running, status, isMember && supervisor.IsServing(status))
@@ -143,15 +150,11 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 // updateNode makes the node's files and the pod's readiness match a daemon that has answered with status.
 func (a *agent) updateNode(running *daemon, status api.Status, canServe bool) {
 	var err error
-	saveErr := errors.Join(a.saveSettings(), a.pools.SavePolicy())
-	config, configErr := a.buildNetworkConfig()
+	config, saveErr := a.options.getNetworkConfig(), a.saveSettings()
 	// The plugins follow the daemon, since a daemon understands every older plugin.
 	if !running.isInstalled {
 		err = a.options.installExecutables()
 		running.isInstalled = err == nil
-	}
-	if canServe && err == nil {
-		err = configErr
 	}
 	if canServe && err == nil {
 		running.checkTime = time.Now().Add(supervisor.CheckInterval)

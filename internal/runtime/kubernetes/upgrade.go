@@ -23,8 +23,7 @@ const (
 
 // acquireLock is stateAcquiringLock. Stopping another pod's daemon, or replacing its files, needs a check.
 func (a *agent) acquireLock(context.Context) (state, error) {
-	config, _ := a.buildNetworkConfig() // updateNode reports the error.
-	if !config.ReplacesOtherFile() && a.lock.TryAcquire() {
+	if !a.options.getNetworkConfig().ReplacesOtherFile() && a.lock.TryAcquire() {
 		return stateHolding, nil
 	}
 	return stateCheckingUpgrade, nil
@@ -65,6 +64,9 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 		return err
 	}
 	if err := a.pod.CheckRouting(ctx, a.options.formatEnvironment(a.settings), running); err != nil {
+		return err
+	}
+	if err := a.pools.CheckAccess(ctx, status); err != nil {
 		return err
 	}
 	config := a.options.getNetworkConfig()
@@ -184,6 +186,9 @@ func (a *agent) checkFallback(ctx context.Context, running *daemon, status api.S
 		return
 	}
 	a.keys.reloadKeys(running.Process)
+	if status.State != "" {
+		a.pools.ObserveStatus(status)
+	}
 	if status.State != "" && status.HostID == "" {
 		a.label.sendRequest(ctx)
 		a.label.receiveReply(0, a.settings.Site)

@@ -56,12 +56,16 @@ func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, err
 	return reply, err
 }
 
+func (c *invocation) formatRequest(method, path, body string) string {
+	return method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\n" + sendtime.Header + ": " + sendtime.FormatNow() +
+		poduid.FormatHeader(findArgument(c.getenv("CNI_ARGS"), "K8S_POD_UID")) +
+		"\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
+}
+
 // sendRequest repeats the request while the daemon is unreachable, if c.retriesConnection is set.
 func (c *invocation) sendRequest(method, path, body string) (*fastjson.Value, error) {
 	socketPath := filepath.Join(c.runtimeDirectory, socketName)
-	request := method + " " + path + " HTTP/1.0\r\nHost: ringlet\r\n" + sendtime.Header + ": " + sendtime.FormatNow() +
-		poduid.FormatHeader(findArgument(c.getenv("CNI_ARGS"), "K8S_POD_UID")) +
-		"\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n\r\n" + body
+	request := c.formatRequest(method, path, body)
 	for {
 		startTime := time.Now()
 		timeout := max(min(c.deadline.Sub(startTime), c.replyTimeout), reconnectInterval)

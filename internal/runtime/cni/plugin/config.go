@@ -23,7 +23,7 @@ const (
 )
 
 // settingFields are the fields that both plugins accept.
-var settingFields = []string{"type", "runtimeDir", "ipFamilies", "staticAddresses", poolField, namespacePoolsField, "routes", "dns", "resolvConf"}
+var settingFields = []string{"type", "runtimeDir", "ipFamilies", "staticAddresses", poolField, namespacePoolsField, agentField, "routes", "dns", "resolvConf"}
 
 // locateSetting returns the path in the configuration of name, which is one of settingFields.
 func (c *invocation) locateSetting(name string) []string {

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -58,6 +59,9 @@ func LoadPodConfig(serverURL string) (*rest.Config, error) {
 	config.Proxy = func(*http.Request) (*url.URL, error) { return nil, nil }
 	// A timeout closes an HTTP/1.1 connection. HTTP/2 would send the next 45 s of requests to the same dead server.
 	config.NextProtos = []string{"http/1.1"}
+	// A watch on a server that has died silently ends after 25 s.
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3}
+	config.Dial = (&net.Dialer{Timeout: Timeout, KeepAliveConfig: keepAlive}).DialContext
 	// Callers pace their requests with a Backoff.
 	config.QPS = -1
 	return config, nil

@@ -19,6 +19,11 @@ func (c *Client) GetNode(ctx context.Context, name string) (corev1.Node, error) 
 	return sendRequest[corev1.Node](ctx, c, c.core.Get().Resource("nodes").Name(name))
 }
 
+// GetNamespace reads one Namespace.
+func (c *Client) GetNamespace(ctx context.Context, name string) (corev1.Namespace, error) {
+	return sendRequest[corev1.Namespace](ctx, c, c.core.Get().Resource("namespaces").Name(name))
+}
+
 // GetMachineID returns the field of node that source names: machineID, systemUUID or providerID.
 func GetMachineID(node *corev1.Node, source string) string {
 	info := node.Status.NodeInfo

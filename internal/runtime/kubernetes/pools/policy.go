@@ -1,5 +1,6 @@
 // Package pools applies the chart's value pools on one node, without a restart of its daemon. It adds the declared
-// pools to the address plan, and tells the CNI plugin which pools the pods of each namespace may use.
+// pools to the address plan, and tells the CNI plugin which pools a pod may use. Both follow new requests to the API
+// server, never a copy. See docs/internals/pools.md.
 package pools
 
 import (
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	corev1 "k8s.io/api/core/v1"
+
 	"ringlet/internal/api"
 )
 
@@ -17,8 +20,8 @@ const (
 	annotation = "ringlet/pool"
 	// declarationsKey is the field of the ConfigMap that has the declarations.
 	declarationsKey = "pools.json"
-	// policyField is the setting of the CNI plugins that takes a Policy.
-	policyField = "namespacePools"
+	// maxAnnotationBytes exceeds the length of any pool's name.
+	maxAnnotationBytes = 100
 )
 
 // declaration is one entry of the chart's value pools.
@@ -35,70 +38,32 @@ func parseDeclarations(text string) (declarations []declaration, _ error) {
 		return nil, nil
 	}
 	if err := json.Unmarshal([]byte(text), &declarations); err != nil {
-		return nil, fmt.Errorf("the chart's value pools is invalid, so the previous one applies: %w", err)
+		return nil, fmt.Errorf("the chart's value pools is invalid: %w", err)
 	}
 	return declarations, nil
 }
 
-// Policy has an entry for each namespace that may use a pool, or has the annotation.
-type Policy map[string]namespacePolicy
-
-type namespacePolicy struct {
-	// Pool is the namespace's annotation, which the plugin refuses unless it is in Permitted.
-	Pool      string   `json:"pool,omitempty"`
-	Permitted []string `json:"permitted,omitempty"`
-	// IsUnread makes the plugin refuse the namespace's pods, which could otherwise start outside their pool.
-	IsUnread bool `json:"unread,omitempty"`
+// getAnnotation truncates the value, which a tenant may control.
+func getAnnotation(namespace *corev1.Namespace) string {
+	value := strings.TrimSpace(namespace.Annotations[annotation])
+	return strings.Clone(value[:min(len(value), maxAnnotationBytes)])
 }
 
-// buildPolicy takes the value of the annotation, which may be empty, for each namespace that exists.
-func buildPolicy(declarations []declaration, poolByNamespace map[string]string) Policy {
-	policy := Policy{}
-	for name, pool := range poolByNamespace {
-		if pool != "" {
-			policy[name] = namespacePolicy{Pool: pool}
-		}
-	}
+func listPermitted(declarations []declaration, namespace string) (names []string) {
 	for _, declared := range declarations {
-		for _, name := range declared.Namespaces {
-			pool, exists := poolByNamespace[name]
-			policy[name] = namespacePolicy{pool, append(policy[name].Permitted, declared.Name), !exists}
+		if slices.Contains(declared.Namespaces, namespace) {
+			names = append(names, declared.Name)
 		}
 	}
-	return policy
-}
-
-// ExtendConfig returns the network configuration contents with p in each of Ringlet's plugins.
-func (p Policy) ExtendConfig(contents string, pluginNames []string) (string, error) {
-	if len(p) == 0 || contents == "" {
-		return contents, nil
-	}
-	var config map[string]any
-	decoder := json.NewDecoder(strings.NewReader(contents))
-	decoder.UseNumber()
-	if err := decoder.Decode(&config); err != nil {
-		return "", fmt.Errorf("add the pools to the network configuration: %w", err)
-	}
-	listed, _ := config["plugins"].([]any)
-	for _, value := range append(listed, config) {
-		plugin, _ := value.(map[string]any)
-		ipam, _ := plugin["ipam"].(map[string]any)
-		for _, settings := range []map[string]any{plugin, ipam} {
-			if name, _ := settings["type"].(string); slices.Contains(pluginNames, name) {
-				settings[policyField] = p
-			}
-		}
-	}
-	extended, err := json.Marshal(config)
-	return string(extended), err
+	return names
 }
 
 // listMissing returns the requests that give pools every active range and setting of declarations.
-func listMissing(declarations []declaration, pools []api.Pool) (requests []api.PoolAddition) {
+func listMissing(declarations []declaration, pools []api.PoolStatus) (requests []api.PoolAddition) {
 	for _, declared := range declarations {
 		var existing api.Pool
-		if index := slices.IndexFunc(pools, func(pool api.Pool) bool { return pool.Name == declared.Name }); index >= 0 {
-			existing = pools[index]
+		if index := slices.IndexFunc(pools, func(pool api.PoolStatus) bool { return pool.Name == declared.Name }); index >= 0 {
+			existing = pools[index].Pool
 		}
 		for _, cidr := range declared.CIDRs {
 			isActive := slices.ContainsFunc(existing.Ranges, func(listed api.PoolRange) bool {

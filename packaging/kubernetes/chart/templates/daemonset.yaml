@@ -2,8 +2,11 @@
 {{- $networkConfig := deepCopy .Values.cni.config }}
 {{- range $plugin := $networkConfig.plugins | default (list $networkConfig) }}
   {{- range $settings := compact (list $plugin $plugin.ipam) }}
-    {{- if and (has $settings.type (list "ringlet-veth" "ringlet-ipam")) (not (hasKey $settings "staticAddresses")) }}
-      {{- $_ := set $settings "staticAddresses" ($.Values.staticAddresses | default dict) }}
+    {{- if has $settings.type (list "ringlet-veth" "ringlet-ipam") }}
+      {{- $_ := set $settings "poolsFromAgent" true }}
+      {{- if not (hasKey $settings "staticAddresses") }}
+        {{- $_ := set $settings "staticAddresses" ($.Values.staticAddresses | default dict) }}
+      {{- end }}
     {{- end }}
   {{- end }}
   {{- if and $.Values.cni.mtu (has $plugin.type (list "ringlet-veth" "ptp")) }}

@@ -29,7 +29,6 @@ rules:
   - {apiGroups: [""], resources: [secrets], resourceNames: {{ toJson . }}, verbs: [get]}
   {{- end }}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-terminated], verbs: [get]}
-  - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-pools], verbs: [list, watch]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster], verbs: [get, patch]}
   - {apiGroups: [""], resources: [configmaps], resourceNames: [ringlet-cluster-backup], verbs: [get, create, patch]}
 ---
@@ -38,7 +37,6 @@ kind: ClusterRole
 metadata: {name: ringlet-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch]}
-  - {apiGroups: [""], resources: [namespaces], verbs: [list, watch]}
   - {apiGroups: [networking.k8s.io], resources: [servicecidrs, networkpolicies], verbs: [list]}
 {{- range list "Role" "ClusterRole" }}
 ---

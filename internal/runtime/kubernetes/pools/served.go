@@ -1,0 +1,140 @@
+package pools
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/api/client"
+	"ringlet/internal/api/poolagent"
+	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/kubernetes/nodefs"
+	"ringlet/internal/runtime/kubernetes/supervisor"
+)
+
+const (
+	// synchronizationInterval separates the comparisons of servedPods with the allocations.
+	synchronizationInterval = time.Minute
+	// retentionDuration is how long a pod stays in servedPods without an allocation or a request.
+	retentionDuration = time.Hour
+)
+
+// servedPods has the last policy of each of the node's pods, so that a sandbox restarts without the API server.
+// A lost entry costs only that restart, so no start waits for the file.
+type servedPods struct {
+	path  string
+	mutex sync.Mutex
+	// podByKey has the keys of formatKey.
+	podByKey map[string]servedPod
+}
+
+type servedPod struct {
+	// UID distinguishes the pods that have one name in turn, as those of a StatefulSet.
+	UID    string           `json:"uid"`
+	Policy poolagent.Policy `json:"policy"`
+	// useTime is that of the last request or allocation, or else of the daemon's start.
+	useTime time.Time
+}
+
+// formatKey takes a pod's name as NAMESPACE/NAME.
+func formatKey(network, name string) string { return network + "/" + name }
+
+func loadServedPods(dataDirectory string) *servedPods {
+	served := &servedPods{path: filepath.Join(dataDirectory, "kubernetes-pods.json"), podByKey: map[string]servedPod{}}
+	for key, pod := range nodefs.LoadJSON[map[string]servedPod](served.path) {
+		served.podByKey[key] = servedPod{pod.UID, pod.Policy, time.Now()}
+	}
+	return served
+}
+
+func (s *servedPods) recordPolicy(pod poolagent.PolicyRequest, policy poolagent.Policy) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.podByKey[formatKey(pod.Network, pod.Namespace+"/"+pod.Name)] = servedPod{pod.UID, policy, time.Now()}
+}
+
+func (s *servedPods) findPolicy(pod poolagent.PolicyRequest) (_ poolagent.Policy, isServed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key := formatKey(pod.Network, pod.Namespace+"/"+pod.Name)
+	found := s.podByKey[key]
+	if pod.UID == "" || found.UID != pod.UID {
+		return poolagent.Policy{}, false
+	}
+	s.podByKey[key] = servedPod{found.UID, found.Policy, time.Now()}
+	return found.Policy, true
+}
+
+// adoptAllocations adds the running pods for which no agent was asked: those that started before the first pool, or
+// under an earlier release. It also covers entries that a crash has lost. listTime precedes the list of allocations.
+func (s *servedPods) adoptAllocations(allocations []api.Allocation, resultDirectory string, listTime time.Time) {
+	for _, allocation := range allocations {
+		attachment, isAttachment := cni.ParseAllocationID(allocation.ID)
+		if !isAttachment {
+			continue
+		}
+		key, uid := formatKey(attachment.Network, allocation.Name), readPodUID(resultDirectory, attachment)
+		s.mutex.Lock()
+		pod, exists := s.podByKey[key]
+		// An entry with a newer request belongs to the successor of the allocation's pod.
+		if uid != "" && uid != pod.UID && !pod.useTime.After(listTime) {
+			pod, exists = servedPod{UID: uid, Policy: poolagent.Policy{Pool: allocation.Pool}}, true
+			if allocation.Pool != "" {
+				pod.Policy.Permitted = []string{allocation.Pool}
+			}
+		}
+		if exists {
+			s.podByKey[key] = servedPod{pod.UID, pod.Policy, time.Now()}
+		}
+		s.mutex.Unlock()
+	}
+}
+
+// readPodUID returns the UID in the cache of the CNI library, which containerd and CRI-O use, or "".
+func readPodUID(resultDirectory string, attachment cni.Attachment) string {
+	name := fmt.Sprintf("%s-%s-%s", attachment.Network, attachment.ContainerID, attachment.Interface)
+	arguments := nodefs.LoadJSON[struct{ CNIArgs [][2]string }](filepath.Join(resultDirectory, name)).CNIArgs
+	if index := slices.IndexFunc(arguments, func(pair [2]string) bool { return pair[0] == "K8S_POD_UID" }); index >= 0 {
+		return arguments[index][1]
+	}
+	return ""
+}
+
+// save first drops the entries that are older than retentionDuration.
+func (s *servedPods) save() error {
+	s.mutex.Lock()
+	maps.DeleteFunc(s.podByKey, func(_ string, pod servedPod) bool { return time.Since(pod.useTime) > retentionDuration })
+	snapshot := maps.Clone(s.podByKey)
+	s.mutex.Unlock()
+	if len(snapshot) == 0 && !nodefs.HasMarker(s.path) {
+		return nil
+	}
+	return nodefs.SaveJSON(s.path, snapshot)
+}
+
+// maintainServedPods adopts allocations as soon as a start can require the API server, and then periodically.
+func (s *Service) maintainServedPods(ctx context.Context, served *servedPods) {
+	warnings := supervisor.WarningLog{Logger: s.Logger}
+	var listTime time.Time
+	for supervisor.SleepFor(ctx, checkInterval) {
+		var isNeeded bool
+		s.view.inspect(func(state *viewState) { isNeeded = state.hasPoolOrAnnotation() })
+		if !isNeeded || time.Since(listTime) < synchronizationInterval {
+			continue
+		}
+		requestTime := time.Now()
+		if list, err := client.Get[api.AllocationList](ctx, s.Daemon, api.AllocationsPath); err == nil {
+			listTime = requestTime
+			served.adoptAllocations(list.Allocations, s.ResultDirectory, listTime)
+			warnings.LogWarning(served.save())
+		}
+	}
+	if !listTime.IsZero() {
+		warnings.LogWarning(served.save())
+	}
+}
