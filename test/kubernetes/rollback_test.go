@@ -14,7 +14,7 @@ import (
 func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 	const invalidSetting = "settings.reuse-delay=60"
 	c := startCluster(t)
-	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.FourthRelease), oldVersion)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.LatestRelease), oldVersion)
 	getOnlyPod := func() string {
 		c.waitForReadyNodes()
 		return c.runKubectl("--namespace", "kube-system", "get", "pods", "--output", "name")
@@ -71,9 +71,6 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.waitForReadyNodes()
 			c.control.waitForOutput("", "kubectl", "--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.control.runCommand("helm", "uninstall", "ringlet", "--namespace", "kube-system")
-			// The released chart has kept these two objects.
-			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(),
-				"role/ringlet-pod-reader", "rolebinding/ringlet-pod-reader")
 			c.runKubectl("--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.runKubectl("--namespace", "kube-system", "delete", "secret/ringlet-key")
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")

@@ -17,19 +17,30 @@ import (
 // haltObservationTime exceeds the time in which a pod turns unready, and the DaemonSet controller reacts.
 const haltObservationTime = 20 * time.Second
 
+// upgradePoolValues is part of each revision, so that the namespace shop starts pods in a pool throughout.
+const upgradePoolValues = "pools[0].name=payments,pools[0].cidrs={10.32.2.0/24},pools[0].namespaces={shop}"
+
 func TestChartUpgradesTheReleasedChart(t *testing.T) {
 	c := startCluster(t)
-	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.FourthRelease), oldVersion)
+	c.control.runCommand("testdata/build-chart.sh", prerequisite.ExtractSource(t, c.sharedDirectory, prerequisite.LatestRelease), oldVersion)
 	var stopLoad func()
 	c.runSteps([]step{
 		{"install the released chart", func() {
 			c.addNodes("a-1", "b-1", "c-1")
-			c.installChart(oldVersion)
+			c.runKubectl("create", "namespace", "shop")
+			c.runKubectl("annotate", "namespace", "shop", "ringlet/pool=payments")
+			c.installChart(oldVersion, "routing.mode=direct", upgradePoolValues)
 			c.waitForReadyNodes()
+			for _, node := range c.nodes {
+				node.waitForOutput("active", "ringlet", "pool", "list")
+			}
+			c.runPoolPod("shop", "earlier", "a-1", "")
+			c.waitForPodAddress("shop", "earlier")
+			c.runKubectl("--namespace", "shop", "apply", "--filename", "testdata/churn.yaml")
 			c.runKubectl("apply", "--filename", "testdata/web.yaml", "--filename", "testdata/churn.yaml", "--filename", "testdata/static.yaml")
 			c.waitForRollout("deployment/web")
 			c.requireServiceAndEgressTraffic()
-			require.Contains(t, c.nodes["a-1"].runCommand("iptables-save"), staticAddress)
+			require.Contains(t, c.nodes["a-1"].runCommand("nft", "list", "ruleset"), staticAddress)
 			stopLoad = c.startLoad()
 		}},
 		{"upgrade that resets cidr", func() { c.requireHaltedRollout(oldVersion, "10.32.0.0/12", "cidr=10.32.0.0/12") }},
@@ -63,6 +74,8 @@ func (c *cluster) startLoad() (stop func()) {
 		})
 	}
 	repeatScript(c.control, replacePods)
+	repeatScript(c.control, strings.ReplaceAll(replacePods, "kubectl", "kubectl --namespace shop")+`
+		if kubectl --namespace shop get pods --output wide | grep -F 10.32. | grep -vF 10.32.2.; then exit 1; fi`)
 	repeatScript(c.control, fmt.Sprintf("kubectl exec static -- timeout 20 wget -q -O /dev/null http://%s; sleep 0.5", strings.Join([]string{
 		outsideIPv4Address, c.listFields("service/web", ".spec.clusterIP")[0], getNodeAddress("b-1") + ":" + nodePort}, " http://")))
 	for _, node := range c.nodes {
@@ -72,6 +85,7 @@ func (c *cluster) startLoad() (stop func()) {
 		require.NoError(c.t, os.WriteFile(c.sharedDirectory+"/stop-load", nil, 0o600))
 		require.NoError(c.t, group.Wait())
 		c.runKubectl("delete", "deployment/churn")
+		c.runKubectl("--namespace", "shop", "delete", "deployment/churn", "pod/earlier")
 	}
 }
 
@@ -81,7 +95,7 @@ func (c *cluster) requireHaltedRollout(runningVersion, expectedMessage, value st
 		return c.control.runCommand("sh", "-c", `kubectl --namespace kube-system get pods --no-headers | awk '$2 == "1/1" && $3 == "Running" {print $1}'`)
 	}
 	readyPods := listReadyPods()
-	c.installChart(newVersion, "maxSurge=1", value)
+	c.installChart(newVersion, "maxSurge=1", upgradePoolValues, value)
 	waitUntil(c.t, func() error {
 		for _, node := range c.nodes {
 			if log := node.readRingletLog(); strings.Contains(log, "the rollout halts") && strings.Contains(log, expectedMessage) {
@@ -101,13 +115,16 @@ func (c *cluster) requireHaltedRollout(runningVersion, expectedMessage, value st
 
 func (c *cluster) checkUpgrade() {
 	key := c.readClusterKey()
-	c.installChart(newVersion)
+	c.installChart(newVersion, upgradePoolValues)
 	c.waitForReadyNodes()
+	// The sandbox of a pod that the released chart has served can restart without the API server.
+	uid := c.runKubectl("--namespace", "shop", "get", "pod/earlier", "--output", "jsonpath={.metadata.uid}")
+	c.nodes["a-1"].waitForOutput(uid+`","policy":{"pool":"payments"`, "cat", "/var/lib/ringlet/kubernetes-pods.json")
 	for _, node := range c.nodes {
 		require.Equal(c.t, newVersion, getStatus(node).Version)
 		require.Contains(c.t, node.runCommand("ringlet", "--version"), newVersion)
 		require.NotContains(c.t, node.runCommand("ip", "link"), tunnelInterface, "a release that routes directly keeps its mode")
-		require.Contains(c.t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), "ringlet-veth")
+		require.Contains(c.t, node.runCommand("cat", "/etc/cni/net.d/10-ringlet.conflist"), "poolsFromAgent")
 	}
 	require.Equal(c.t, key, c.readClusterKey())
 }
@@ -123,7 +140,8 @@ func (c *cluster) checkOldPods() {
 	c.requireConsistentAddresses(0)
 	for _, node := range c.nodes {
 		// Only the node's own link remains, and no rule names a pod or the network.
-		node.waitForOutput("", "sh", "-c", `! { ip -oneline link show type veth | grep -v eth0@; iptables-save | grep -E '10\.32\.|pods|CNI-(DN-)?[0-9a-f]{8}'; } | grep .`)
+		node.waitForOutput("", "sh", "-c", `! { ip -oneline link show type veth | grep -v eth0@; iptables-save | grep -E '10\.32\.|pods|CNI-(DN-)?[0-9a-f]{8}'
+			nft list ruleset | grep -F `+staticAddress+`; } | grep .`)
 	}
 }
 
