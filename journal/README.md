@@ -111,6 +111,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Connecting containers across routers with VXLAN](vxlan.md)
 - [Checking that containers' packets pass](connectivity-check.md)
 - [The Helm chart and its agent](kubernetes.md)
+- [The source of a pod's pool](kubernetes-pool-policy.md)
 - [Routing modes, BGP and network policy in the chart](chart-networking.md)
 - [Addresses that follow a StatefulSet](stable-addresses.md)
 

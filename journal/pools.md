@@ -86,4 +86,4 @@ In the allocator alone, a cycle of an allocation and its release takes 2.7 to 2.
 
 ## Kubernetes
 
-The plugin checks a pod's choice against a map in its own configuration, as it does for static addresses. That map survives a reboot, and costs a start no further file. A mounted ConfigMap would have taken up to a minute to arrive, during which an annotated namespace's pods would have started outside their pool; so the agent watches it. A pod that is created within about a second of its namespace's annotation can still do so. Closing that needs a request to the API server in each start, or an admission webhook.
+The plugin checks a pod's choice against a map in its own configuration, as it does for static addresses. That map survives a reboot, and costs a start no further file. A mounted ConfigMap would have taken up to a minute to arrive, during which an annotated namespace's pods would have started outside their pool; so the agent watches it. A pod that is created within about a second of its namespace's annotation can still do so. Closing that needs a request to the API server in each start, or an admission webhook. [The request has since replaced the map.](kubernetes-pool-policy.md)

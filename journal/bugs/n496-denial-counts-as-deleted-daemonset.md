@@ -12,4 +12,4 @@
 
 **Test.** `TestOnlyTheAPIServersConfirmationCountsAsRemoval`. The steps of `test/kubernetes` that delete these DaemonSets cover the kept permission.
 
-**Cost.** Three small objects for each DaemonSet outlast the release. Without an API server, such a pod stops after 10 s instead of 5 s. A release that is rendered without Helm's or Argo CD's annotations loses the permission, and then its rules and routes stay.
+**Cost.** Three small objects for each DaemonSet outlast the release, and Helm 3 does not adopt them in a rollback ([N373](n373-helm-3-kept-role.md)). Without an API server, such a pod stops after 10 s instead of 5 s. A release that is rendered without Helm's or Argo CD's annotations loses the permission, and then its rules and routes stay.

@@ -34,10 +34,15 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			require.Equal(t, oldVersion, getStatus(c.nodes["a-1"]).Version)
 		}},
 		{"deletion during the halted rollback", func() {
-			c.installChart(newVersion)
+			c.installChart(newVersion, upgradePoolValues)
 			previous := getOnlyPod()
-			c.installChart(oldVersion, invalidSetting)
+			c.installChart(oldVersion, upgradePoolValues, invalidSetting)
 			c.control.waitForOutput("0/1", "kubectl", "--namespace", "kube-system", "get", "pods")
+			// The earlier chart's roles do not permit the requests of this start.
+			c.runKubectl("create", "namespace", "shop")
+			c.runPoolPod("shop", "during-rollback", "a-1", "payments")
+			require.Contains(t, c.waitForPodAddress("shop", "during-rollback").String(), "10.32.2.")
+			c.runKubectl("--namespace", "shop", "delete", "pod", "during-rollback")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--wait=false")
 			c.nodes["a-1"].waitForRingletLog("keeps serving")
 			c.runKubectl("--namespace", "kube-system", "delete", previous, "--now", "--timeout", waitTimeout.String())

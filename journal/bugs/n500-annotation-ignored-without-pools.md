@@ -1,0 +1,13 @@
+# N500: the annotation was ignored while no pool was declared
+
+**Found by.** A model that acted as a tester, on 6a547762.
+
+**Symptom.** A pod of an annotated namespace ran with a default address.
+
+**Cause.** The agent watched the namespaces only once a pool existed.
+
+**Fix.** It always watches them, and keeps the names of the annotated ones. Their pods take the path of a cluster with pools, which refuses them.
+
+**Test.** `TestAnnotationIsRefusedWhileNoPoolIsDeclared`, and the step "declaration" of `TestNamespacesAndPodsUseTheChartsPools`.
+
+**Cost.** One more watch per node in a cluster without pools. Such a cluster must start pods without the API server, so a node that has not seen the annotation, and cannot ask, still gives a default address.
