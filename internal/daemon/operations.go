@@ -72,7 +72,7 @@ func (i *instance) leaveWithHistory(done func(error)) {
 		if err != nil {
 			done(err)
 		} else {
-			i.history.HandOver(func() { done(nil) })
+			i.history.HandOver(done)
 		}
 	})
 }

@@ -50,8 +50,7 @@ type copyPlan struct {
 	obsolete  []SegmentID
 	// hasOwnPart means that a part is of the host's own segment, and isPostponed that a segment must wait.
 	hasOwnPart, isPostponed bool
-	// refusedCount counts the segments that no host accepts from a leaving one.
-	refusedCount int
+	handover                HandoverResult
 }
 
 func (r *Replicator) planCopies() *copyPlan {
@@ -66,7 +65,7 @@ func (r *Replicator) planCopies() *copyPlan {
 		holders, spares := r.placement.listHolders(source)
 		switch index := slices.Index(holders, r.Self.Node); {
 		case r.handoverFailures != nil:
-			plan.planHandover(segment, slices.Concat(holders, spares))
+			plan.planHandover(segment, r.appendNeighbors(slices.Concat(holders, spares)))
 		case index < 0 && source.Node != r.Self.Node:
 			plan.planRemoval(segment, holders)
 		default:
@@ -116,30 +115,49 @@ func (p *copyPlan) planRemoval(segment Segment, holders []hostid.Node) {
 	}
 }
 
+// appendNeighbors adds the hosts that take a leaving host's segment whose own site is unreachable.
+func (r *Replicator) appendNeighbors(candidates []hostid.Node) []hostid.Node {
+	neighbors := r.Network.Neighbors()
+	for _, peer := range neighbors[:min(len(neighbors), holderCount)] {
+		if !slices.Contains(candidates, peer.Node) {
+			candidates = append(candidates, peer.Node)
+		}
+	}
+	return candidates
+}
+
 // planHandover is for a host that has left. It copies segment to one of candidates, which then forwards it.
 func (p *copyPlan) planHandover(segment Segment, candidates []hostid.Node) {
-	r, isExpired := p.replicator, false
+	r := p.replicator
 	var usable []hostid.Node
+	var isExpired, isRefused, hasUnreachable bool
 	for _, node := range candidates {
 		key := copyKey{segment.ID, recipient{node: node, isForced: true}}
 		remote := cmp.Or(r.copies[key], &remoteCopy{})
 		p.copies[key] = remote
+		isRefused = isRefused || remote.failure == unwritableSize
 		switch {
 		case remote.isExpired():
 			isExpired = true
 		case remote.isComplete(segment):
 			return
-		case node != r.Self.Node && r.handoverFailures[node] < maxHandoverFailureCount && !r.Network.IsUnreachable(node):
+		case r.Network.IsUnreachable(node):
+			hasUnreachable = true
+		case node != r.Self.Node && r.handoverFailures[node] < maxHandoverFailureCount:
 			usable = append(usable, node)
 		}
 	}
-	if len(usable) > 0 {
+	switch {
+	case len(usable) > 0:
 		node := slices.MinFunc(usable, func(first, second hostid.Node) int {
 			return cmp.Compare(r.handoverFailures[first], r.handoverFailures[second])
 		})
 		p.requestCopy(segment, recipient{node: node, isForced: true})
-	} else if !isExpired {
-		p.refusedCount++
+	case isExpired:
+	case hasUnreachable && !isRefused:
+		p.handover.UnreachedCount++
+	default:
+		p.handover.RefusedCount++
 	}
 }
 

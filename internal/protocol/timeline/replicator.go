@@ -78,9 +78,9 @@ type Replicator struct {
 	appendCount int
 	// flushWaiters are called once the host's own segments need no request.
 	flushWaiters []func()
-	// handoverFailures is nil until HandOver. It counts the requests to each host that have made no progress.
+	// handoverFailures is nil until HandOver. It counts the latest requests to each host that have made no progress.
 	handoverFailures map[hostid.Node]int
-	handoverWaiters  []func(refusedCount int)
+	handoverWaiters  []func(HandoverResult)
 }
 
 // NewReplicator registers the replicator's handlers.
@@ -120,14 +120,22 @@ func (r *Replicator) Flush(done func()) {
 	r.task.Reschedule(0)
 }
 
-// HandOver is for a host that has left, and accepts no copy from then on. It calls done once each stored segment is
-// on another host, except for refusedCount segments that every reachable candidate has refused or left unanswered.
-func (r *Replicator) HandOver(done func(refusedCount int)) {
+// HandoverResult counts the segments that no other host has taken.
+type HandoverResult struct {
+	// UnreachedCount counts those that a host may take after a heal, and RefusedCount the others.
+	UnreachedCount, RefusedCount int
+}
+
+// HandOver is for a host that has left, and accepts no copy from then on. It calls done once each
+// stored segment is on another host, or no candidate for it is left. A later call tries them all again.
+func (r *Replicator) HandOver(done func(HandoverResult)) {
 	if r.handoverFailures == nil {
-		r.handoverFailures = map[hostid.Node]int{}
 		for _, remote := range r.copies {
 			*remote = remoteCopy{}
 		}
+	}
+	if len(r.handoverWaiters) == 0 {
+		r.handoverFailures = map[hostid.Node]int{}
 	}
 	r.handoverWaiters = append(r.handoverWaiters, done)
 	r.task.Reschedule(0)
@@ -179,7 +187,7 @@ func (r *Replicator) notifyWaiters(plan *copyPlan) {
 	// A running append may add a segment that its sender takes for handed over.
 	if len(plan.parts) == 0 && !plan.isPostponed && r.appendCount == 0 {
 		for _, done := range r.handoverWaiters {
-			done(plan.refusedCount)
+			done(plan.handover)
 		}
 		r.handoverWaiters = nil
 	}
@@ -280,6 +288,9 @@ func (r *Replicator) finishCopy(target recipient, parts []part, answer *copyAnsw
 
 // adaptHandover follows a request with byteCount bytes of data that has taken duration.
 func (r *Replicator) adaptHandover(node hostid.Node, hasProgressed bool, byteCount int64, duration time.Duration) {
+	if hasProgressed && byteCount > 0 {
+		delete(r.handoverFailures, node)
+	}
 	switch {
 	case !hasProgressed:
 		r.handoverFailures[node]++

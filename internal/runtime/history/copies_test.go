@@ -40,6 +40,7 @@ func runChurn(t *testing.T, host *simulator.Host, count int) {
 
 // N522: a leave did not wait for the copies, which cross sites at 4 KiB/s.
 func TestRetiredSiteKeepsItsHistory(t *testing.T) {
+	t.Parallel()
 	for _, interval := range []time.Duration{0, 20 * time.Second} {
 		f := startFleet(t, simulator.Options{Seed: 1}, 5, 3)
 		leavers := f.Hosts[5:]
@@ -70,6 +71,30 @@ func TestRetiredSiteKeepsItsHistory(t *testing.T) {
 		f.requireHolders(f.Hosts[8], staticOffset, times[0], leavers[0].Config.Name)
 		f.RunFor(time.Minute)
 		f.requireThreeCopies()
+	}
+}
+
+func TestHandoverOutlastsTheRetirementAndACut(t *testing.T) {
+	t.Parallel()
+	for _, isCut := range []bool{false, true} {
+		f := startFleet(t, simulator.Options{Seed: 1}, 5, 1)
+		host := f.Hosts[5]
+		runChurn(t, host, 3000)
+		requireClaim(t, host, "last")
+		at := f.passTime(time.Second)
+		requireRelease(t, host, "last")
+		f.leaveCluster(host)
+		require.True(t, f.RunUntil(time.Minute, func() bool { return f.getMachine(host).service.recorder.isClosed }))
+		if isCut {
+			f.Isolate(host)
+		} else {
+			host.Machine.ExtraDelay = time.Second
+		}
+		require.False(t, f.RunUntil(2*time.Minute, host.IsDestroyed))
+		f.Heal()
+		host.Machine.ExtraDelay = 0
+		require.True(t, f.RunUntil(2*time.Minute, host.IsDestroyed))
+		f.requireHolders(f.Hosts[0], staticOffset, at, "last")
 	}
 }
 

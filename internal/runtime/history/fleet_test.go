@@ -117,10 +117,20 @@ func (f *fleet) stopHost(host *simulator.Host) {
 // leaveCluster runs `ringlet leave`, and destroys the machine as soon as that returns.
 func (f *fleet) leaveCluster(host *simulator.Host) {
 	m := f.getMachine(host)
+	var handOver func()
+	handOver = func() {
+		m.service.HandOver(func(err error) {
+			if err == nil {
+				f.AfterFunc(0, host.Destroy)
+			} else {
+				m.loop.AfterFunc(time.Second, handOver)
+			}
+		})
+	}
 	m.loop.Post(func() {
 		host.Commands.LeaveCluster(func(err error) {
 			if err == nil {
-				m.service.HandOver(func() { f.AfterFunc(0, host.Destroy) })
+				handOver()
 			}
 		})
 	})

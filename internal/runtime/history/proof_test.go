@@ -236,6 +236,7 @@ func TestRestoredDiskProvesNothing(t *testing.T) {
 
 // N520: the end of a segment stayed in the future, and passed for proof.
 func TestWrongClockProvesNothing(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		f := startFleet(t, simulator.Options{Seed: 1}, 3)
 		host, machine := f.Hosts[0], f.getMachine(f.Hosts[0])

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"ringlet/internal/advice"
+	"ringlet/internal/api"
 	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/timeline"
@@ -53,14 +55,20 @@ func StartService(
 	return s
 }
 
-// HandOver runs on the event loop of a host that has left. It calls done once other hosts have all its segments, or refuse them.
-func (s *Service) HandOver(done func()) {
+// HandOver runs on the event loop of a host that has left. It succeeds once other hosts have all its
+// segments, or refuse them. After an error, the caller must repeat it.
+func (s *Service) HandOver(done func(error)) {
 	s.local.RunInBackground(s.Close, func() {
-		s.replicator.HandOver(func(refusedCount int) {
-			if refusedCount > 0 {
-				s.local.Environment.Logger.Warn("no reachable host has accepted a part of the address history", "segment_count", refusedCount)
+		s.replicator.HandOver(func(result timeline.HandoverResult) {
+			if result.UnreachedCount > 0 {
+				done(api.NewRefusal(api.OperationFailed, advice.CauseLeaveUnconfirmed,
+					"the host has left, but reaches no host that could store %d segments of its address history", result.UnreachedCount))
+				return
 			}
-			done()
+			if result.RefusedCount > 0 {
+				s.local.Environment.Logger.Warn("no host has accepted a part of the address history", "segment_count", result.RefusedCount)
+			}
+			done(nil)
 		})
 	})
 }
