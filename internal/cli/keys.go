@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -18,20 +21,31 @@ import (
 func (app *application) newKeygenCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "keygen FILE", Short: "Write a new cluster key to FILE, which must not exist", Args: requireArguments(cobra.ExactArgs(1)),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := os.MkdirAll(filepath.Dir(arguments[0]), 0o700); err != nil {
 				return err
 			}
 			keys := clusterkey.Keyring{clusterkey.GenerateKey()}
-			if err := keys.CreateFileWithToken(arguments[0]); err != nil {
+			createFile, remark := keys.CreateFileWithToken, fmt.Sprintf("Wrote %s, which permits one `ringlet init`. Keep it on only one host.", arguments[0]+clusterkey.TokenSuffix)
+			// The key of a rotation reaches the daemon by any route, so the daemon might never find its token.
+			if app.isClusterMember(command.Context()) {
+				createFile, remark = keys.CreateFile, "Wrote no founding token, because this host's daemon has a cluster, or cannot be asked."
+			}
+			if err := createFile(arguments[0]); err != nil {
 				return err
 			}
 			return app.printResult(api.KeyList{Fingerprints: keys.ListFingerprints()}, func(text *printer) {
 				text.printLinef("Wrote key %s to %s. Copy this file to every host, and keep it secret.", keys[0].Fingerprint(), arguments[0])
-				text.printLinef("Wrote %s, which permits one `ringlet init`. Keep it on only one host.", arguments[0]+clusterkey.TokenSuffix)
+				text.printLinef("%s", remark)
 			})
 		},
 	}
+}
+
+// isClusterMember is true unless no daemon listens, or it knows no cluster.
+func (app *application) isClusterMember(ctx context.Context) bool {
+	status, err := client.Get[api.Status](ctx, app.newClient(), api.StatusPath)
+	return status.ClusterID != "" || (err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ECONNREFUSED))
 }
 
 func (app *application) newKeyCommand() *cobra.Command {

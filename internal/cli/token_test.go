@@ -56,3 +56,15 @@ func TestReloadDeletesTheTokenOfAProvisionedKey(t *testing.T) {
 		})
 	}
 }
+
+// A tool may copy only the key's line, and then no daemon finds the token.
+func TestKeygenOnAMemberWritesNoToken(t *testing.T) {
+	t.Parallel()
+	host, directory := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start(), t.TempDir()
+	runOnHost(t, host, 0, "keygen", directory+"/first.key")
+	require.NotEmpty(t, clusterkey.FindTokens(directory+"/first.key"))
+	host.InitCluster()
+	require.Contains(t, runOnHost(t, host, 0, "keygen", directory+"/new.key"), "no founding token")
+	require.FileExists(t, directory+"/new.key")
+	require.NoFileExists(t, directory+"/new.key.token")
+}
