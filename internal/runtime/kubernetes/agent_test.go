@@ -194,6 +194,13 @@ func newIdleAgent(t *testing.T, fake *fakeAPIServer) *agent {
 }
 
 func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
+	waiting := api.Status{CIDR: netip.MustParsePrefix("10.32.0.0/16")}
+	addPod := func(phase, address string, needsImport bool) func(*fakeAPIServer, *agent) {
+		return func(f *fakeAPIServer, a *agent) {
+			f.podsOfOtherNodes = fmt.Sprintf(`{"status": {"phase": %q, "podIPs": [{"ip": %q}]}}`, phase, address)
+			a.options.needsImport = needsImport
+		}
+	}
 	for name, test := range map[string]struct {
 		// The agent is on node 2. A Dead node's pod is Running, but accepts no connection.
 		podStates []string
@@ -209,6 +216,10 @@ func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 		"most pods are pending": {podStates: []string{"Pending", "Running"}, expectedWarning: "needs 2 daemons, but this node reaches 1"},
 		"most nodes are dead":   {podStates: []string{"Dead", "Running", "Dead"}, expectedWarning: "needs 2 daemons, but this node reaches 1"},
 		"a pod is ready":        {podStates: []string{"Pending", "Running", "Ready"}, expectedWarning: "a cluster exists"},
+		"a pod is in the block": {prepare: addPod("Running", "10.32.0.9", false), expectedWarning: "has an address of 10.32.0.0/16"},
+		"that pod is imported":  {prepare: addPod("Running", "10.32.0.9", true), expectedSeeds: []int{2, 3}},
+		"that pod has ended":    {prepare: addPod("Succeeded", "10.32.0.9", false), expectedSeeds: []int{2, 3}},
+		"a pod is elsewhere":    {prepare: addPod("Running", "10.88.0.9", false), expectedSeeds: []int{2, 3}},
 		"recorded cluster":      {prepare: func(f *fakeAPIServer, _ *agent) { f.data[recordName][clusterIDField] = "x" }},
 		"missing record":        {prepare: func(f *fakeAPIServer, _ *agent) { delete(f.data, recordName) }, expectedWarning: "404"},
 		"previous cluster":      {prepare: func(_ *fakeAPIServer, a *agent) { a.settings.ClusterID = "x" }},
@@ -231,8 +242,8 @@ func TestOnlyAnUnfoundedClusterHasAFounder(t *testing.T) {
 			}
 			// No daemon runs, so a call of init shows as a warning.
 			local.client = client.New("/nonexistent")
-			if local.findCluster(t.Context(), api.Status{}) != nil {
-				require.NoError(t, local.findCluster(t.Context(), api.Status{}), "the settings must be stable")
+			if local.findCluster(t.Context(), waiting) != nil {
+				require.NoError(t, local.findCluster(t.Context(), waiting), "the settings must be stable")
 			}
 			require.Contains(t, local.LastWarning, test.expectedWarning)
 			require.Equal(t, test.expectedSeeds != nil, strings.Contains(local.LastWarning, "cannot reach the daemon"), local.LastWarning)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -48,9 +49,27 @@ func (a *agent) findCluster(ctx context.Context, status api.Status) error {
 		return errRestart
 	}
 	if isFounder {
+		if err := a.requireUnusedBlock(ctx, status.CIDR); err != nil {
+			a.LogWarning(err)
+			return nil
+		}
 		a.foundCluster(ctx)
 	}
 	return nil
+}
+
+// requireUnusedBlock holds even if every record of an earlier cluster is deleted, and its nodes are out of reach.
+func (a *agent) requireUnusedBlock(ctx context.Context, block netip.Prefix) error {
+	if a.options.needsImport {
+		return nil // The cluster allocates nothing until the operator has imported the pods.
+	}
+	pod, err := a.server.FindPodInBlock(ctx, block)
+	if pod == nil {
+		return err
+	}
+	return fmt.Errorf("the pod %s/%s on the node %s has an address of %s, so a new cluster would give duplicates; "+
+		"to continue that pod's cluster, set the value clusterID; to keep the pods of another allocator, set the value "+
+		"import; otherwise delete such pods", pod.Namespace, pod.Name, pod.Spec.NodeName, block)
 }
 
 // selectFounder reports whether this node is to run init, or else says what it waits for.

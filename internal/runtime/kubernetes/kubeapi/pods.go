@@ -2,7 +2,9 @@ package kubeapi
 
 import (
 	"context"
+	"net/netip"
 	"slices"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/equality"
@@ -12,6 +14,7 @@ import (
 // Pod has the fields of a Ringlet pod that the agent reads, so that a list of 16,000 stays small.
 type Pod struct {
 	Name, NodeName string
+	CreationTime   time.Time
 	// DeletionTime is nil unless the pod is terminating.
 	DeletionTime *metav1.Time
 	// RequiredNodes has the node for which the DaemonSet has created the pod, even if the pod is not scheduled yet.
@@ -22,7 +25,7 @@ type Pod struct {
 }
 
 func summarizePod(pod corev1.Pod) Pod {
-	summary := Pod{Name: pod.Name, NodeName: pod.Spec.NodeName, DeletionTime: pod.DeletionTimestamp}
+	summary := Pod{Name: pod.Name, NodeName: pod.Spec.NodeName, CreationTime: pod.CreationTimestamp.Time, DeletionTime: pod.DeletionTimestamp}
 	for _, condition := range pod.Status.Conditions {
 		if condition.Status == corev1.ConditionTrue {
 			summary.TrueConditions = append(summary.TrueConditions, condition.Type)
@@ -76,6 +79,30 @@ func (c *Client) listPods(ctx context.Context, options metav1.ListOptions) (pods
 		}
 		if err != nil || page.Continue == "" {
 			return pods, err
+		}
+		options.Continue = page.Continue
+	}
+}
+
+// FindPodInBlock returns a pod of any namespace that has not ended and has an address of block, or nil.
+// It reads every pod from etcd, which is only for the founding.
+func (c *Client) FindPodInBlock(ctx context.Context, block netip.Prefix) (*corev1.Pod, error) {
+	isInBlock := func(assigned corev1.PodIP) bool {
+		address, _ := netip.ParseAddr(assigned.IP) // No block contains the zero address.
+		return block.Contains(address)
+	}
+	options := metav1.ListOptions{Limit: 200}
+	for {
+		request := c.core.Get().Resource("pods").VersionedParams(&options, metav1.ParameterCodec)
+		page, err := sendRequest[corev1.PodList](ctx, c, request)
+		for _, pod := range page.Items {
+			hasEnded := pod.Status.Phase == corev1.PodSucceeded || pod.Status.Phase == corev1.PodFailed
+			if !hasEnded && !pod.Spec.HostNetwork && slices.ContainsFunc(pod.Status.PodIPs, isInBlock) {
+				return &pod, nil
+			}
+		}
+		if err != nil || page.Continue == "" {
+			return nil, err
 		}
 		options.Continue = page.Continue
 	}

@@ -37,6 +37,8 @@ kind: ClusterRole
 metadata: {name: ringlet-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch]}
+  # A cluster is founded only if no pod has an address of its block.
+  - {apiGroups: [""], resources: [pods], verbs: [list]}
   - {apiGroups: [networking.k8s.io], resources: [servicecidrs, networkpolicies], verbs: [list]}
 {{- range list "Role" "ClusterRole" }}
 ---
