@@ -33,7 +33,7 @@ type objects struct {
 	declarations string
 	// isDown fails each request to the API server, and isHung leaves it unanswered.
 	isDown, isHung bool
-	// readCount counts the requests for one namespace.
+	// readCount counts the requests for one namespace, except those of probeServer.
 	readCount int
 
 	status      api.Status
@@ -127,7 +127,7 @@ func (n *testNode) stopServer(edit func(*objects)) {
 func (n *testNode) serveKubernetes(writer http.ResponseWriter, request *http.Request) {
 	name, isNamespaceRead := path.Base(request.URL.Path), strings.HasSuffix(path.Dir(request.URL.Path), "/namespaces")
 	current := n.editObjects(func(o *objects) {
-		if isNamespaceRead {
+		if isNamespaceRead && name != "default" {
 			o.readCount++
 		}
 	})

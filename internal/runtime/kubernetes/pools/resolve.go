@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"ringlet/internal/advice"
@@ -69,6 +70,12 @@ func (s *Service) checkPlannedPool(ctx context.Context) (hasPool bool, _ error) 
 func (s *Service) readPolicy(ctx context.Context, pod poolagent.PolicyRequest) (policy poolagent.Policy, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, policyTimeout)
 	defer cancel()
+	getDeclarations := sync.OnceValues(func() ([]declaration, error) { return s.readDeclarations(ctx) })
+	s.view.inspect(func(state *viewState) {
+		if pod.Pool != "" || state.annotatedNames[pod.Namespace] {
+			go func() { _, _ = getDeclarations() }() // The two requests overlap.
+		}
+	})
 	namespace, err := s.Server.GetNamespace(ctx, pod.Namespace)
 	s.isUnresponsive.Store(errors.Is(err, context.DeadlineExceeded))
 	// A static pod needs no namespace, and Podman passes the container's name as one.
@@ -78,7 +85,7 @@ func (s *Service) readPolicy(ctx context.Context, pod poolagent.PolicyRequest) (
 	if policy.Pool = getAnnotation(&namespace); policy.Pool == "" && pod.Pool == "" {
 		return policy, nil
 	}
-	declarations, err := s.readDeclarations(ctx)
+	declarations, err := getDeclarations()
 	policy.Permitted = listPermitted(declarations, pod.Namespace)
 	return policy, err
 }
@@ -120,7 +127,9 @@ func (s *Service) probeServer(ctx context.Context) {
 	backoff := kubeapi.Backoff{Client: s.Server}
 	for supervisor.SleepFor(ctx, backoff.DrawDelay()) {
 		var needsProbe bool
-		s.view.inspect(func(state *viewState) { needsProbe = !state.hasPool() && (!state.isWatchOpen || s.isUnresponsive.Load()) })
+		s.view.inspect(func(state *viewState) {
+			needsProbe = !state.hasPool() && (!state.isWatchOpen || s.isUnresponsive.Load())
+		})
 		if needsProbe {
 			_, _ = s.readPolicy(ctx, poolagent.PolicyRequest{Namespace: "default"}) // It stores the result.
 		} else {
