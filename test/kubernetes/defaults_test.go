@@ -23,12 +23,18 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 					pluginDirectory, `{"cniVersion": "1.0.0", "name": "containerd-net", "plugins": [
 						{"type": "ptp", "ipam": {"type": "host-local", "subnet": "10.88.0.0/16"}}]}`)
 			}
+			// This pod overtakes Ringlet's, as on a new node.
+			c.runPoolPod("default", "early", "a-2", "")
+			c.control.waitForOutput("10.88.", "kubectl", "get", "pod/early", "--output", "wide")
+			c.nodes["a-2"].runCommand("sh", "-c", "touch -d '10 minutes' /var/lib/cni/results/*") // No slow installation makes it old.
 			c.installDefaultChart()
 			c.waitForReadyNodes()
 			installationID := c.runKubectl("--namespace", "kube-system", "get", "serviceaccount/ringlet", "--output", "jsonpath={.metadata.uid}")
 			c.nodes["a-2"].waitForOutput(`"installation_id":"`+installationID+`"`, "cat", "/var/lib/ringlet/kubernetes.json")
 		}},
 		{"containerd's default network configuration", func() {
+			c.waitForPodAddress("default", "early")
+			c.runKubectl("delete", "pod/early")
 			c.runKubectl("apply", "--filename", "testdata/churn.yaml")
 			c.waitForRollout("deployment/churn")
 			require.NotContains(t, c.runKubectl("get", "pods", "--output", "wide"), "10.88.")

@@ -11,19 +11,28 @@ import (
 )
 
 const (
-	listSandboxesURL = "http://localhost/runtime.v1.RuntimeService/ListPodSandbox"
+	runtimeServiceURL = "http://localhost/runtime.v1.RuntimeService/"
 	// frameHeaderBytes is gRPC's compression flag and 32-bit message length.
 	frameHeaderBytes = 5
 	// itemsField is ListPodSandboxResponse.items, and idField is PodSandbox.id.
 	itemsField, idField protowire.Number = 1, 1
 )
 
-// listSandboxIDs returns the ID of every pod sandbox, in any state. It makes the
-// unary gRPC call directly, because linking grpc and cri-api adds 4.5 MB of
-// resident memory to every daemon. See journal/reconciliation.md.
+// listSandboxIDs returns the ID of every pod sandbox, in any state.
 func listSandboxIDs(ctx context.Context, socket runtimeSocket) ([]string, error) {
 	// An empty message is a request without a filter.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, listSandboxesURL, bytes.NewReader(make([]byte, frameHeaderBytes)))
+	reply, err := callRuntimeService(ctx, socket, "ListPodSandbox", nil)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSandboxIDs(reply)
+}
+
+// callRuntimeService makes a unary gRPC call directly, because linking grpc and cri-api adds 4.5 MB of
+// resident memory to every daemon. See journal/reconciliation.md.
+func callRuntimeService(ctx context.Context, socket runtimeSocket, method string, message []byte) ([]byte, error) {
+	body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, runtimeServiceURL+method, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -36,12 +45,12 @@ func listSandboxIDs(ctx context.Context, socket runtimeSocket) ([]string, error)
 		return nil, err
 	}
 	if status := header.Get("Grpc-Status"); status != "0" {
-		return nil, fmt.Errorf("ListPodSandbox returned gRPC status %q: %q", status, header.Get("Grpc-Message"))
+		return nil, fmt.Errorf("%s returned gRPC status %q: %q", method, status, header.Get("Grpc-Message"))
 	}
 	if len(frame) < frameHeaderBytes || frame[0] != 0 || int(binary.BigEndian.Uint32(frame[1:])) != len(frame)-frameHeaderBytes {
-		return nil, fmt.Errorf("ListPodSandbox returned %d bytes, which are not one uncompressed gRPC message", len(frame))
+		return nil, fmt.Errorf("%s returned %d bytes, which are not one uncompressed gRPC message", method, len(frame))
 	}
-	return decodeSandboxIDs(frame[frameHeaderBytes:])
+	return frame[frameHeaderBytes:], nil
 }
 
 func decodeSandboxIDs(message []byte) ([]string, error) {

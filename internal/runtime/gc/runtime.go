@@ -57,6 +57,9 @@ func NewRuntimeSource(runtime, socketPath string, networks []string) (Source, er
 	return source, nil
 }
 
+// criSocketPaths are relative to /run.
+var criSocketPaths = []string{"containerd/containerd.sock", "crio/crio.sock", "cri-dockerd.sock", "k3s/containerd/containerd.sock"}
+
 // listStandardSources returns the runtimes that may have their sockets in runDirectory.
 func listStandardSources(runDirectory string) map[runtimeSocket]Source {
 	locateSocket := func(path string) runtimeSocket { return runtimeSocket(filepath.Join(runDirectory, path)) }
@@ -65,7 +68,7 @@ func listStandardSources(runDirectory string) map[runtimeSocket]Source {
 		dockerSocket: dockerSource{socket: dockerSocket},
 		podmanSocket: containerSource{socket: podmanSocket, listIDs: listPodmanIDs},
 	}
-	for _, path := range []string{"containerd/containerd.sock", "crio/crio.sock", "cri-dockerd.sock", "k3s/containerd/containerd.sock"} {
+	for _, path := range criSocketPaths {
 		sources[locateSocket(path)] = containerSource{socket: locateSocket(path), listIDs: listSandboxIDs}
 	}
 	return sources

@@ -34,8 +34,8 @@ func (e *environment) retryUntilSuccess(ctx context.Context, step func(context.C
 	return true
 }
 
-// agent manages one node, as the state machine of states.go. Only delayTermination and watchRemovalTaints run
-// beside that.
+// agent manages one node, as the state machine of states.go. Only delayTermination, watchRemovalTaints,
+// restartForeignSandboxes and pools run beside that.
 type agent struct {
 	*environment
 	client *client.Client
@@ -55,6 +55,10 @@ type agent struct {
 	isDeleted atomic.Bool
 	// hasRemovalTaint means that an autoscaler is about to remove the node.
 	hasRemovalTaint atomic.Bool
+	// foreignSandboxSignal means that a pod may have started through another allocator.
+	foreignSandboxSignal chan struct{}
+	// hasDisabledConfigs means that disableOverridingConfigs has run.
+	hasDisabledConfigs bool
 	// refreshTime is when refreshMember next asks the API server.
 	refreshTime time.Time
 }
@@ -66,7 +70,7 @@ func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*ag
 	return &agent{
 		environment: shared, client: client.New(values.runtimeDirectory),
 		record: &clusterRecord{environment: shared}, label: &siteLabel{environment: shared},
-		keys: &keyStore{environment: shared, file: keyFile},
+		keys: &keyStore{environment: shared, file: keyFile}, foreignSandboxSignal: make(chan struct{}, 1),
 		pod: &rollout.Pod{
 			Name: values.podName, NodeName: values.nodeName, Revision: values.revision,
 			SecretName: values.keySecretName, DataDirectory: values.dataDirectory,
@@ -95,6 +99,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		a.lock.Close()
 	}()
 	a.watchPools(ctx)
+	go a.restartForeignSandboxes(ctx)
 	if a.lock.TryAcquire() {
 		// The node must not start pods with another allocator while this pod waits for the API server.
 		a.LogWarning(a.disableOverridingConfigs())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/runtime/kubernetes/cniconfig"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 )
@@ -41,9 +42,14 @@ func (a *agent) disableOverridingConfigs() error {
 	}
 	names, err := config.DisableOverridingFiles()
 	if len(names) > 0 {
-		a.Logger.Warn("disabled the network configurations that took precedence over Ringlet's; "+
-			"recreate the pods that started with them, since their addresses may be duplicates", "files", names)
+		a.Logger.Warn("disabled the network configurations that took precedence over Ringlet's; recreate the pods "+
+			"that they attached before Ringlet was installed, since their addresses may be duplicates", "files", names)
 	}
+	// The first pass completes that of an agent that has crashed.
+	if (len(names) > 0 || !a.hasDisabledConfigs) && config.Path != "" && !a.options.needsImport {
+		wakeup.SendSignal(a.foreignSandboxSignal)
+	}
+	a.hasDisabledConfigs = true
 	return err
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/api/poolagent"
 	"ringlet/internal/runtime/cni"
+	"ringlet/internal/runtime/kubernetes/cniconfig"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 )
@@ -95,14 +95,10 @@ func (s *servedPods) adoptAllocations(allocations []api.Allocation, resultDirect
 	}
 }
 
-// readPodUID returns the UID in the cache of the CNI library, which containerd and CRI-O use, or "".
+// readPodUID returns "" unless the runtime has cached the attachment.
 func readPodUID(resultDirectory string, attachment cni.Attachment) string {
 	name := fmt.Sprintf("%s-%s-%s", attachment.Network, attachment.ContainerID, attachment.Interface)
-	arguments := nodefs.LoadJSON[struct{ CNIArgs [][2]string }](filepath.Join(resultDirectory, name)).CNIArgs
-	if index := slices.IndexFunc(arguments, func(pair [2]string) bool { return pair[0] == "K8S_POD_UID" }); index >= 0 {
-		return arguments[index][1]
-	}
-	return ""
+	return nodefs.LoadJSON[cniconfig.Result](filepath.Join(resultDirectory, name)).GetArgument("K8S_POD_UID")
 }
 
 // save first drops the entries that are older than retentionDuration.

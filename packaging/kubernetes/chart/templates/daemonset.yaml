@@ -129,7 +129,7 @@ spec:
             - {name: runtime, mountPath: /run/ringlet}
             - {name: netns, mountPath: /run/netns, mountPropagation: HostToContainer}
             - {name: netns, mountPath: /var/run/netns, mountPropagation: HostToContainer}
-            # For `ringlet import`.
+            # For `ringlet import`, and for the runtime's cache of attachments.
             - {name: cni-state, mountPath: /var/lib/cni, readOnly: true}
             - {name: plugins, mountPath: /host/plugins}
             - {name: networks, mountPath: /host/networks}

@@ -1,0 +1,61 @@
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"ringlet/internal/runtime/gc"
+	"ringlet/internal/runtime/kubernetes/cniconfig"
+	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
+)
+
+// podCreationDelay exceeds the time between a node's registration and the creation of its Ringlet pod.
+const podCreationDelay = time.Minute
+
+// restartForeignSandboxes makes one complete pass for each signal of a.foreignSandboxSignal, until ctx ends.
+func (a *agent) restartForeignSandboxes(ctx context.Context) {
+	warnings, backoff := supervisor.WarningLog{Logger: a.Logger}, kubeapi.Backoff{Client: a.server}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.foreignSandboxSignal:
+		}
+		// The runtime reloads its configuration meanwhile, and completes the starts that it has begun.
+		for backoff.ResetInterval(); supervisor.SleepFor(ctx, supervisor.CheckInterval+backoff.DrawDelay()); {
+			err := a.stopForeignSandboxes(ctx)
+			if warnings.LogWarning(err); err == nil {
+				break
+			}
+		}
+	}
+}
+
+// stopForeignSandboxes makes the kubelet attach again the pods that have overtaken this pod's start, and so have
+// another allocator's address. Older pods predate Ringlet on the node, and are the operator's to replace.
+func (a *agent) stopForeignSandboxes(ctx context.Context) error {
+	sandboxes := cniconfig.ListForeignSandboxes(cniconfig.ResultDirectory)
+	if len(sandboxes) == 0 || a.options.podName == "" {
+		return nil
+	}
+	pods, err := a.server.ListPodsOfNode(ctx, a.options.nodeName)
+	index := slices.IndexFunc(pods, func(pod kubeapi.Pod) bool { return pod.Name == a.options.podName })
+	if index < 0 {
+		return errors.Join(fmt.Errorf("the API server does not list the pod %s", a.options.podName), err)
+	}
+	for _, sandbox := range sandboxes {
+		if pods[index].CreationTime.Sub(sandbox.StartTime) > podCreationDelay {
+			continue
+		}
+		wasListed, stopErr := gc.StopSandbox(ctx, filepath.Dir(a.options.runtimeDirectory), sandbox.ID)
+		if err = errors.Join(err, stopErr); wasListed && stopErr == nil {
+			a.Logger.Warn("stopped the sandbox of a pod that started through another allocator", "pod", sandbox.PodName)
+		}
+	}
+	return err
+}
