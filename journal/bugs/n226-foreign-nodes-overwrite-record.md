@@ -22,4 +22,6 @@
 
 **Fifth fix.** After a reinstallation without the record, the first node with a state still filled it. We had called that unavoidable, because a new installation must continue the nodes' cluster. But the key's Secret outlasts an installation too. The backup now belongs to that Secret instead of the ServiceAccount, so one key founds one cluster, and a reinstallation continues it. Without a backup, a node with an unconfirmed state records nothing. It writes its cluster's ID to the record's field `unconfirmedClusterID`, which keeps fresh nodes from recording a second cluster beside its pods, and the operator decides with the value `clusterID`. The tests are `TestForeignNodeStaysUnreadyWhileNoPodIsReady` and `TestReinstallationWithTheSameSecretFoundsNoSecondCluster`.
 
-**Remains.** If the operator deletes both ConfigMaps, and most nodes are fresh, they can record a new cluster before any old node's pod has started. The old nodes are then refused, but their running pods keep their addresses.
+**Sixth fix.** If the operator deleted both ConfigMaps, and most nodes were fresh, they recorded a new cluster beside the old nodes' running pods. Any further record could be deleted too, but the pods are what matters. So the founder lists all pods, and waits while one has an address of the block, unless `import` is set. With one old node whose Ringlet pod was absent and three new ones, 6a547762 founded a second cluster, and this release did not. The test is the case "a pod is in the block" of `TestOnlyAnUnfoundedClusterHasAFounder`. It costs one list at the founding, and the agent's permission to list the pods of all namespaces, which shows their specifications.
+
+**Remains.** Pods that the API server does not know, as after the deletion of their Node, or those of another Kubernetes cluster. That is [K8](k8-second-init.md): the founder sees what the first nodes of a new cluster see.

@@ -17,4 +17,8 @@
 
 **Cost.** One directory listing every 2 s. A cluster whose default network is another plugin's must set `cni.configFile: ""`.
 
-**Remains.** A pod that the kubelet starts before Ringlet's first pod on that node keeps the other allocator's address. The log says so.
+**Second fix.** A pod that the kubelet started before Ringlet's first pod on that node kept the other allocator's address for its whole life. The agent now finds such pods in the runtime's cache of CNI results, and stops their sandboxes. On a real node, such a pod had an address of Ringlet 6 s after Ringlet's pod was created; with 6a547762 it still had `10.88.0.2` after 90 s. The tests are `TestOnlyAPodOfAnotherAllocatorIsForeign` and the pod `early` of `TestChartWithItsDefaultValuesSurvivesFaults`. It costs those pods a restart, which ends one with `restartPolicy: Never`.
+
+**Failed attempt.** An audit proposed a start-up taint that the agent removes. On a node with such a taint, a DaemonSet that tolerates every taint, as many node agents do, still got `10.88.0.2`. Static pods and those with a `nodeName` bypass it too, and only the kubelet's flags can set it in time.
+
+**Remains.** The pod has the other address until Ringlet's pod has run. Before that, the node has none of Ringlet's code, and its kubelet starts pods concurrently with whichever configuration the image provides. Only the image can prevent that.

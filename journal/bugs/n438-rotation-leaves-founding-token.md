@@ -6,6 +6,10 @@
 
 **`key add` keeps its own deletion.** It copies the keys without the comment that names the token, so the daemon cannot find that token. It would become valid again once provisioning installed the original `new.key`. The command also works while no daemon runs.
 
-**What remains.** The daemon finds a token only through its key file. If a tool copies just the key's line, and later installs the original file on the machine that ran `keygen` with no reload or start of a member in between, the token is valid. The runbook therefore says to delete the token.
+**Second fix.** The daemon finds a token only through its key file. If a tool copied just the key's line, and later installed the original file on the machine that ran `keygen`, the token was valid. So `keygen` writes no token on a host whose daemon has a cluster, or listens but does not tell. A second cluster from such a key needs `--without-token`.
 
-**Test.** `TestReloadDeletesTheTokenOfAProvisionedKey`.
+**Rejected.** Accepting a token only beside the key file closes every form, but breaks `keygen`, a copy and `init` on one machine, which the manual permits.
+
+**What remains.** `keygen` on a machine without a running daemon sees what it sees before a first installation, so it writes a token. The runbook therefore still says to delete one.
+
+**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey` and `TestKeygenOnAMemberWritesNoToken`.
