@@ -13,13 +13,15 @@
 | A marker file for "no pools" | It outlasts a killed agent. An ADD that waits for the next daemon would use it. A lock ends with its process. |
 | Ask the agent in clusters without pools too | Every start would wait for a second process, and fail while that is paused. |
 
-**Cost.** Medians of 300 ADDs of `ringlet-ipam`, in three runs, alternately with and without `poolsFromAgent`. The node and its control plane shared five overloaded cores with other clusters, so only the differences mean anything.
+**Cost.** Medians of 300 ADDs of `ringlet-ipam`, in three runs, alternately with and without `poolsFromAgent`. The node and its control plane shared five cores with other tests, so only the differences mean anything.
 
 | Cluster | Without | With |
 |---|---|---|
-| No pools | 6.7, 6.0, 8.2 ms | 7.0, 5.9, 8.6 ms: three more system calls |
-| Pools, a pod without annotations: one request | 6.5, 5.9, 7.0 ms | 12.1, 11.3, 13.1 ms |
-| Pools, an annotated namespace: two requests | 6.0, 6.8, 6.6 ms | 15.6, 17.4, 16.0 ms |
+| No pools: three more system calls | 5.5, 5.7, 5.3 ms | 5.4, 5.4, 5.0 ms |
+| Pools, a pod without annotations: one request | 4.3, 4.3, 3.9 ms | 8.8, 8.6, 8.0 ms |
+| Pools, an annotated namespace: two concurrent requests | 4.3, 4.3, 4.3 ms | 9.1, 8.9, 8.5 ms |
+
+In an earlier run under more load, the two requests were sequential. One then added 5 to 6 ms and two 9 to 11 ms, and the difference without pools was -0.1 to 0.4 ms. So with pools, a pod's ADD is bound by the API server, and no longer promised within 10 ms.
 
 With pools, a node whose agent lacks the API server starts no new pod, in any namespace. A sandbox's restart then waits up to 1.5 s.
 
