@@ -8,7 +8,10 @@
 #include "../check.pml"
 
 /* Violations. */
-mtype = { success_undone /* A revision undoes the last command, which has succeeded. */ };
+mtype = {
+  success_undone, /* A revision undoes the last command, which has succeeded. */
+  freed_unchecked /* A revision ends a reservation for which no guard has asked the hosts. */
+};
 
 /* Events whose reachability shows that a configuration exercises the protocol. */
 mtype = { success_after_interruption };
@@ -18,6 +21,7 @@ mtype = {
   own_revision,          /* A command waits for a new revision even if the local plan has its change. */
   revision_lists_token,  /* Only a revision that lists the command's token counts. */
   match_base_revision,   /* A proposal applies only to the revision that its sender had. */
+  guard_matches_base,    /* A command repeats its guard before it proposes on other reservations than the guard has judged. */
   no_retry_after_cancel  /* An interrupted command sends no further proposal. */
 };
 
@@ -25,7 +29,8 @@ byte newest_revision, token_set[REVISION_LIMIT + 1];
 bool is_reserved[REVISION_LIMIT + 1];
 /* A command is its number, from 1, which is also its token. base_set holds the base revisions of its proposals. */
 byte command, base_set[COMMAND_LIMIT + 1], interrupted_set, local_revision;
-bool reserves[COMMAND_LIMIT + 1], is_running, has_revision;
+/* saw_reservation means that the plan of the command's guard had the reservation. Otherwise that guard protects no address. */
+bool reserves[COMMAND_LIMIT + 1], saw_reservation[COMMAND_LIMIT + 1], is_running, has_revision;
 
 #define HAS_SUCCEEDED (command > 0 && !is_running && !CONTAINS(interrupted_set, command))
 
@@ -39,8 +44,11 @@ active proctype cluster() {
       if :: reserves[command] = true :: skip fi;
       select(local_revision : 0 .. newest_revision);
       is_running = true;
+      saw_reservation[command] = is_reserved[local_revision];
       has_revision = !IS_ENFORCED(own_revision)
-    :: is_running -> ADD(base_set[command], local_revision)
+    :: is_running ->
+      WHEN(IS_ENFORCED(guard_matches_base) && is_reserved[local_revision]) saw_reservation[command] = true END_WHEN;
+      ADD(base_set[command], local_revision)
     :: is_running -> is_running = false; ADD(interrupted_set, command)
     /* The host may skip revisions. */
     :: is_running && local_revision < newest_revision ->
@@ -61,6 +69,7 @@ active proctype cluster() {
       :: newest_revision < REVISION_LIMIT &&
          (CONTAINS(base_set[sender], newest_revision) || (base_set[sender] != 0 && !IS_ENFORCED(match_base_revision))) ->
         token_set[newest_revision + 1] = BIT(sender) | (CONTAINS(base_set[other], newest_revision) << other);
+        WHEN(is_reserved[newest_revision] && !reserves[sender] && !saw_reservation[sender]) report_violation(freed_unchecked) END_WHEN;
         newest_revision++;
         is_reserved[newest_revision] = reserves[sender]
       :: skip

@@ -17,6 +17,9 @@ import (
 	"ringlet/internal/protocol/view"
 )
 
+// errGuardOutdated makes a change start again.
+var errGuardOutdated = errors.New("the reservations have changed since the guard read them")
+
 // PlanRequest is the parameter of ChangePlan.
 type PlanRequest struct {
 	Change block.Change
@@ -45,7 +48,7 @@ type planChange struct {
 	PlanRequest
 	result    api.PlanChangeResult
 	isStarted bool
-	// wasRequested means that the change has been passed to the planner.
+	// wasRequested means that the planner has completed the change.
 	wasRequested bool
 	done         func(api.PlanChangeResult, error)
 }
@@ -101,7 +104,7 @@ func (c *planChange) startChange() {
 		// The local plan may be outdated. The request is empty, because no guard has checked the change.
 		c.node.Planner.RequestChange(block.Change{}, c.getPlannerOptions(), c.confirmChange)
 	case isRestriction:
-		c.requestChange()
+		c.requestChange(c.getPlannerOptions())
 	default:
 		c.Auditor.InspectFleet(c.Change, func(survey *audit.Survey, inspections []audit.Inspection) { c.checkHosts(plan, survey, inspections) })
 	}
@@ -152,7 +155,22 @@ func (c *planChange) checkHosts(plan *block.Plan, survey *audit.Survey, inspecti
 		}
 	}
 	c.result.Unchecked = listUnchecked(survey, inspections)
-	c.requestChange()
+	// Each proposal names the revision on which it builds, so none takes effect on reservations that the guard has not judged.
+	options := c.getPlannerOptions()
+	options.CheckCanceled = func() error {
+		if !slices.Equal(c.listAffectedReservations(plan), c.listAffectedReservations(c.node.Replica.Plan())) {
+			return errGuardOutdated
+		}
+		return c.CheckCanceled()
+	}
+	c.requestChange(options)
+}
+
+// listAffectedReservations returns the reservations of plan that decide which addresses the change makes usable.
+func (r PlanRequest) listAffectedReservations(plan *block.Plan) []block.Reservation {
+	return slices.DeleteFunc(slices.Clone(plan.ListReservations()), func(reservation block.Reservation) bool {
+		return !reservation.Prefix.Overlaps(r.getReservedPrefix())
+	})
 }
 
 // checkSilentHosts refuses a change that makes addresses usable, because any of silent may have one of them.
@@ -168,12 +186,14 @@ func (c *planChange) checkSilentHosts(plan *block.Plan, silent []api.Host) error
 	return c.refuseCommand(advice.CauseHostsSilent, "nothing was changed, because these hosts do not answer, and may use one of the addresses: %s", formatList("%q", silent))
 }
 
-func (c *planChange) requestChange() {
-	c.wasRequested = true
-	c.node.Planner.RequestChange(c.Change, c.getPlannerOptions(), func(err error) {
-		if err != nil {
+func (c *planChange) requestChange(options planning.Options) {
+	c.node.Planner.RequestChange(c.Change, options, func(err error) {
+		switch c.wasRequested = err == nil; {
+		case errors.Is(err, errGuardOutdated):
+			c.startChange()
+		case err != nil:
 			c.finishChange(err)
-		} else {
+		default:
 			c.confirmChange(nil)
 		}
 	})

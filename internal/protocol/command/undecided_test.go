@@ -152,3 +152,24 @@ func TestEqualCommandsOfAllHostsShareTheirRevisions(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.LessOrEqual(t, cluster.SumCounters()[counter], initialCount+4)
 }
+
+func TestGuardJudgesTheReservationsOnWhichItsChangeTakesEffect(t *testing.T) {
+	for _, endsStaticReservation := range []bool{false, true} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+		operator, outdated, silent := sites[0][0], sites[0][3], sites[0][4]
+		prefix := netip.PrefixFrom(cluster.Block.ToAddress(operator.Node.Allocator.CopySpace().Ready.Minimum()+3), 32)
+		reserve, change := block.Change{Reserved: &block.Reservation{Prefix: prefix}}, block.Change{Reserved: &block.Reservation{Prefix: prefix, IsStatic: true}}
+		if endsStaticReservation {
+			require.NoError(t, operator.ChangePlan(change).Wait().Err)
+			change = block.Change{Unreserved: prefix}
+		}
+		cluster.RunFor(10 * time.Second)
+		silent.Crash()
+		cluster.Isolate(outdated)
+		require.NoError(t, operator.ChangePlan(reserve).Wait().Err)
+		cluster.AfterFunc(100*time.Millisecond, cluster.Heal)
+		_, err := runCommand(t, cluster, outdated, outdated.Commands.ChangePlan, command.PlanRequest{Change: change})
+		requireRefusal(t, err, advice.CauseHostsSilent, silent.Config.Name)
+		require.NoError(t, checkChangeLasts(cluster, operator, reserve))
+	}
+}
