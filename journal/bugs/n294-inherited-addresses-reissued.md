@@ -22,3 +22,5 @@
 **Tests.** `TestInheritedAddressesStayWithASilentOriginal` on real daemons, `TestInheritedAddressesGoToASilentOriginal`, the tests of `epoch/unowned_test.go`, and four mutations. `TestInheritedAddressIsProtectedBeforeARoundHasListedIt` is the expected failure. `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` covers the limit.
 
 **Cost.** One optional field in an answer, and an extension key of up to 20 kB that is absent from a cluster without such addresses. A holder requests one more round once it owns them. Below cluster version 4, a coordinator of an earlier release ignores the list, so `reclaim` refuses as before.
+
+**Narrowed.** A connected holder now requests the round that lists its addresses ([N488](n488-virtual-ip-after-import.md)), so the first case lasts about a second. What remains needs a holder that reaches no quorum, or more than 4,096 addresses in one site and a holder that does not reach their owner. The owner then has the same inputs with and without that holder, and promise 3 makes it allocate.

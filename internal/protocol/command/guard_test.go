@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
@@ -48,6 +49,8 @@ func TestReclaimGuardsAHostWithManyUnprotectedAddresses(t *testing.T) {
 			holder.Kernel.Configured.Add(unrelatedOffset + index)
 		}
 		holder.ExcludeFromLedger()
+		// Once a round has listed the address, its takeover is safe, and the guard accepts it.
+		dropMessages(cluster, messaging.KindNotice)
 		holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "inherited", Offset: targetOffset})
 		requireRefusal(t, hosts[1].Reclaim(true, destroyedIDs[1]).Wait().Err, test.expected, holder.Config.Name)
 	}

@@ -104,3 +104,19 @@ func TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "N376", err, "has reported an allocation or an interface with")
 	require.ErrorIs(t, err, allocator.ErrAddressInUse)
 }
+
+func TestHolderRequestsTheRoundThatListsItsInheritedAddress(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	holder, owner := sites[0][1], sites[0][2]
+	offset := owner.Allocate("static").Wait().Result
+	holder.ExcludeFromLedger()
+	owner.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	holder.Crash()
+	holder.Start()
+	cluster.RunFor(10 * time.Second)
+	holder.Crash()
+	require.NoError(t, owner.Release("static").Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.Error(t, owner.Claim(offset).Wait().Err)
+}

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
 )
@@ -10,7 +12,7 @@ func (m *Membership) SetUnownedSource(listUnowned func(reported *block.Set) []bl
 	m.identity.unownedSource = listUnowned
 }
 
-// HandleAdoption requests a round if the host now owns, or no longer has, an address that its epoch lists as unowned.
+// HandleAdoption requests a round if the host's unowned addresses differ from those that its epoch lists.
 func (m *Membership) HandleAdoption() {
 	if own := m.replica.Epoch(m.identity.getAdmittedID().Domain); own != nil && m.isRunning() && m.identity.hasOutdatedUnowned(own) {
 		if notices := m.domains.getDomain(own.Domain).notices; !notices.descriptionTask.IsScheduled() {
@@ -37,14 +39,12 @@ func (k *identityKeeper) listUnowned(polled *epoch.Epoch) []block.Offset {
 	return listed[:min(len(listed), epoch.MaxUnownedCount)]
 }
 
-// hasOutdatedUnowned reports whether newest lists an offset that the host now owns or no longer has.
+// hasOutdatedUnowned reports whether newest lists an offset that the host now owns or no longer has, or
+// omits one although it has room. Until a round lists an offset, only the running host's claims protect it.
 func (k *identityKeeper) hasOutdatedUnowned(newest *epoch.Epoch) bool {
-	recorded := newest.CollectUnowned(k.ID)
-	if recorded.IsEmpty() {
-		return false
-	}
-	for _, offset := range k.listUnowned(newest) {
-		recorded.Remove(offset)
-	}
-	return !recorded.IsEmpty()
+	recorded, current := newest.CollectUnowned(k.ID), block.NewSet()
+	current.AddMany(k.listUnowned(newest))
+	isTruncated := func(entry epoch.Unowned) bool { return entry.Holder == k.ID && entry.IsTruncated }
+	return !recorded.CopyDifference(current).IsEmpty() ||
+		(current.Count() > recorded.Count() && !slices.ContainsFunc(newest.ListUnowned(), isTruncated))
 }
