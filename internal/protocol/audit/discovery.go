@@ -119,11 +119,27 @@ func (f *fleetPoll) askRemainingHosts() {
 		for node, newer := range f.newerViews {
 			f.unanswered[node] = newer.host
 		}
+		if f.poll.survey == nil {
+			f.addClosedMembers()
+		}
 		f.poll.done(f.unanswered)
 	case len(remaining) > 0:
 		f.askHosts(remaining)
 	default:
 		a.environment.AfterFunc(propagationDelay, f.askRemainingHosts)
+	}
+}
+
+// addClosedMembers counts the members of a closed domain as unanswered unless they have reported, because they
+// allocate until the recovery ends. A poll with a survey serves a guard, which has its own rule for them.
+func (f *fleetPoll) addClosedMembers() {
+	state := f.auditor.state
+	for _, newest := range state.ListPeerEpochs() {
+		for _, member := range newest.Members {
+			if state.IsClosed(newest.Domain) && member.State != epoch.Fenced && !f.asked[member.ID.Node] {
+				f.unanswered[member.ID.Node] = api.Host{ID: member.ID.String(), Name: member.Name, Site: newest.Site}
+			}
+		}
 	}
 }
 

@@ -17,7 +17,10 @@ func (a *Auditor) SurveyKeys(done func(api.KeyStatus, error)) {
 	}
 	hostsByKeys := map[string]hostSet{}
 	a.startFleetPoll(poll{request: pollRequest{NeedsKeys: true}, receive: func(from hostid.Node, answer *report) {
-		keys := strings.Join(answer.KeyFingerprints, " ")
+		// Only the first key, which the host presents, has a position that matters.
+		fingerprints := slices.Clone(answer.KeyFingerprints)
+		slices.Sort(fingerprints[min(1, len(fingerprints)):])
+		keys := strings.Join(fingerprints, " ")
 		if hostsByKeys[keys] == nil {
 			hostsByKeys[keys] = hostSet{}
 		}

@@ -68,3 +68,23 @@ func TestReclaimWaitsForASuccessorInAClosedSite(t *testing.T) {
 	sites[0][4].Destroy()
 	require.NoError(t, operator.ReclaimSkippingSilent(formerID).Wait().Err)
 }
+
+func TestKeyStatusNamesTheSilentSurvivorOfAClosedSite(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4, 3)
+	operator := sites[0][0]
+	listUnreachedNames := func() (names []string) {
+		surveyKeys := func(_ api.Empty, done func(api.KeyStatus, error)) { operator.Commands.Auditor.SurveyKeys(done) }
+		status, err := runCommand(t, cluster, operator, surveyKeys, api.Empty{})
+		require.NoError(t, err)
+		for _, host := range status.Unreached {
+			names = append(names, host.Name)
+		}
+		return names
+	}
+	closeSite(t, cluster, operator, sites[1])
+	require.Contains(t, listUnreachedNames(), sites[1][0].Config.Name)
+	cluster.Heal()
+	require.NoError(t, operator.Recover().Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.Empty(t, listUnreachedNames())
+}

@@ -26,7 +26,7 @@ func (r *Runner) ServeClusterVersion(request api.ClusterVersionRequest, done fun
 		}
 		err := request.CheckCanceled()
 		if err == nil && request.ShouldRaise && !request.IsForced && r.node.Replica.Version() < replica.MaxVersion {
-			err = cmp.Or(r.checkUpgraded(&result, survey.ListReachable()), r.checkRecoveryFinished())
+			err = cmp.Or(r.checkRecoveryFinished(), r.checkUpgraded(&result, survey.ListReachable()))
 		}
 		if request.ShouldRaise && err == nil {
 			err = r.node.Replica.RaiseVersion(replica.MaxVersion)
