@@ -89,3 +89,23 @@ func TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused(t *testing.T) 
 	}
 	knownbug.ExpectFailure(t, "N414", violation, "was accepted, although a container has it")
 }
+
+func TestSilentOwnerOfOneAuxiliaryAddressHidesNoContainerOfAnother(t *testing.T) {
+	t.Parallel()
+	hosts := daemontest.StartCluster(t, "10.32.0.0/24", "a-1", "a-2", "a-3")
+	silent, reachable := hosts[2].MustAllocate("container"), hosts[0].MustAllocate("container")
+	for _, address := range []netip.Addr{silent, reachable} {
+		require.NoError(t, hosts[0].Daemon.ReservePrefix(netip.PrefixFrom(address, 32)))
+	}
+	hosts[2].Stop()
+	require.NoError(t, hosts[0].Daemon.RequestAuxiliaryAddress(silent))
+	require.ErrorIs(t, hosts[0].Daemon.RequestAuxiliaryAddress(reachable), allocator.ErrAddressInUse)
+}
+
+func TestAuxiliaryAddressWithItsOwnStaticReservationIsRefused(t *testing.T) {
+	t.Parallel()
+	host, prefix := startSingleHost(t, "10.32.0.0/24"), netip.MustParsePrefix("10.32.0.20/32")
+	require.NoError(t, host.Daemon.ReserveStaticPrefix(prefix))
+	require.ErrorContains(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()), "inside a static reservation")
+	require.False(t, host.Daemon.IsReserved(prefix.Addr()))
+}

@@ -97,6 +97,12 @@ func (d *Daemon) InterruptUnreserve(prefix netip.Prefix) (unblock func()) {
 // GetPlanRevision returns the revision of the plan that IsReserved reads.
 func (d *Daemon) GetPlanRevision() uint32 { return d.current.Load().node.Allocator.Plan().Revision }
 
+// ReserveStaticPrefix is `ringlet reserve --static`.
+func (d *Daemon) ReserveStaticPrefix(prefix netip.Prefix) error {
+	_, err := d.current.Load().changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix, IsStatic: true}})
+	return err
+}
+
 // ReservePrefix is `ringlet reserve`.
 func (d *Daemon) ReservePrefix(prefix netip.Prefix) error {
 	_, err := d.current.Load().changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})

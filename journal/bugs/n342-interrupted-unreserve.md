@@ -23,3 +23,5 @@
 If that wait fails, the driver still accepts the address. A cut-off host has the same inputs with and without an undecided `unreserve`, so its only alternative is to refuse always. A new host could then start no container on that network for a whole split, which is worse than this bug. `TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest` is expected to fail.
 
 **Narrowed.** No cluster runs below version 4 now ([minimum cluster version](../minimum-cluster-version.md)), so only the case of the Docker driver remains.
+
+**A further attempt.** The driver now requests its revision also in the 30 s after an unanswered check ([N414](n414-reserved-auxiliary-address-in-use.md)). We considered saving the intent, and reserving again after the heal. That cannot prevent the duplicate: the side with the quorum decides the `unreserve` and allocates the address during the split, with the same inputs whether or not the cut-off host has created a network. It would also undo a deliberate `unreserve`. It was not built.

@@ -15,3 +15,5 @@ The first version also refused a local Docker allocation without a name or from 
 **Tests.** `TestReservedAuxiliaryAddressOfAContainerIsRefused`. `TestReservedAuxiliaryAddressOfASilentHostsContainerIsRefused` is expected to fail.
 
 **Cost.** One lookup per reserved address of a new network.
+
+**Narrowed.** For 30 s after any unanswered check, the driver skipped the lookup even if the owner was reachable. It now always asks, and waits up to 0.5 s in that time (`TestSilentOwnerOfOneAuxiliaryAddressHidesNoContainerOfAnother`). A cut-off host spends that on each reserved address.

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// reservationCheckBackoff is how long runOptionalCheck skips every check after an unanswered one.
-	reservationCheckBackoff = 30 * time.Second
+	// reservationCheckBackoff is how long, after an unanswered check, runOptionalCheck waits only backoffCheckTimeout for each.
+	reservationCheckBackoff, backoffCheckTimeout = 30 * time.Second, 500 * time.Millisecond
 	// ipv6OffsetPrefixLength is that of the part of the IPv6 prefix that a block.Offset can reach.
 	ipv6OffsetPrefixLength = 96
 )
@@ -32,7 +32,7 @@ func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 	if !isInside || plan.IsReserved(offset) {
 		if isFirst && len(plan.Reservations) > 0 {
 			// The revision invalidates the proposal of any interrupted unreserve, as a new reservation would.
-			h.runOptionalCheck(func() bool { return h.AwaitPlanRevision() == nil })
+			runOptionalCheck(h, func() (api.Empty, bool) { return api.Empty{}, h.AwaitPlanRevision() == nil })
 			return h.ReserveAddress(address, false)
 		}
 		return h.checkReservedUnused(plan, address)
@@ -46,7 +46,7 @@ func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 		return fmt.Errorf("%s, the owner of %s, did not confirm that it is unused; see `ringlet status`", current.Owner, address)
 	case isHeldByContainer(current.AllocationID, current.Name):
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
-	case slices.ContainsFunc(plan.Reservations, func(static block.Reservation) bool { return static.Prefix != prefix && static.Prefix.Overlaps(prefix) }):
+	case slices.ContainsFunc(plan.Reservations, func(static block.Reservation) bool { return !static.IsShared && static.Prefix.Overlaps(prefix) }):
 		return fmt.Errorf("--aux-address %s is inside a static reservation, where a container could request it; "+
 			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
 	}
@@ -58,10 +58,9 @@ func (h *LocalHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 	var current api.LookupResult
 	if offset, isInside := plan.ToOffset(address); isInside {
 		if _, isReserved := plan.LookupReservation(offset); isReserved {
-			h.runOptionalCheck(func() bool {
-				var err error
-				current, err = h.LookupAddress(api.LookupRequest{Address: address})
-				return err == nil && current.State != api.AddressUnknown
+			current = runOptionalCheck(h, func() (api.LookupResult, bool) {
+				result, err := h.LookupAddress(api.LookupRequest{Address: address})
+				return result, err == nil && result.State != api.AddressUnknown
 			})
 		}
 	}
@@ -73,12 +72,27 @@ func (h *LocalHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 	return nil
 }
 
-// runOptionalCheck runs a check of a reserved address, unless one has recently had no answer.
-// A host that is cut off must create its networks, and can wait neither for each address nor for each network.
-func (h *LocalHost) runOptionalCheck(check func() (isAnswered bool)) {
-	if resumeAt := &h.checksResumeAt; h.Now() >= time.Duration(resumeAt.Load()) && !check() {
-		resumeAt.Store(int64(h.Now() + reservationCheckBackoff))
+// runOptionalCheck returns the result of a check of a reserved address, or the zero value if it has stopped waiting.
+// A host that is cut off must create its networks, and can wait in full neither for each address nor for each network.
+// The check runs in any case, because the host that it asks may not be the silent one.
+func runOptionalCheck[Result any](h *LocalHost, check func() (_ Result, isAnswered bool)) (result Result) {
+	var timeout <-chan time.Time
+	isBackingOff, results := h.Now() < time.Duration(h.checksResumeAt.Load()), make(chan Result, 1)
+	if isBackingOff {
+		timeout = time.After(backoffCheckTimeout)
 	}
+	go func() {
+		answer, isAnswered := check()
+		if !isAnswered && !isBackingOff {
+			h.checksResumeAt.Store(int64(h.Now() + reservationCheckBackoff))
+		}
+		results <- answer
+	}()
+	select {
+	case result = <-results:
+	case <-timeout:
+	}
+	return result
 }
 
 // ReserveUnlessHeld reserves prefix, the IPv4 form of address, and undoes that if a container has got it since the lookup.
