@@ -31,6 +31,8 @@ type ReclaimRequest struct {
 	IsDestroyed bool `json:"destroyed,omitempty"`
 	// SkipsSilent ignores a successor of one of Hosts that went silent before it had an identity.
 	SkipsSilent bool `json:"skip_silent,omitempty"`
+	// IgnoresSandboxes asserts that the containers whose addresses no scan shows have none of Hosts.
+	IgnoresSandboxes bool `json:"ignore_sandboxes,omitempty"`
 }
 
 // HostReport describes the reclaim of one host's space.
@@ -61,6 +63,12 @@ type ImportFinishRequest struct {
 	Cancellation
 	// IsForced skips the check that every host has imported.
 	IsForced bool `json:"force,omitempty"`
+}
+
+// ImportFinishResult is the reply of ImportFinishPath.
+type ImportFinishResult struct {
+	// Unchecked lists the hosts on which a running container that the input lacks may be unprotected.
+	Unchecked []UncheckedHost `json:"unchecked,omitempty"`
 }
 
 // KeyList is the reply of KeysReloadPath. The first key is presented to peers.

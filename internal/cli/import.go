@@ -58,8 +58,9 @@ func (app *application) newImportCommand() *cobra.Command {
 }
 
 func (app *application) finishImport(ctx context.Context, request api.ImportFinishRequest) error {
-	_, err := postAndPrint(ctx, app, api.ImportFinishPath, request, func(text *printer, _ api.Empty) {
+	_, err := postAndPrint(ctx, app, api.ImportFinishPath, request, func(text *printer, result api.ImportFinishResult) {
 		text.printLinef("The import is finished. Every host hands out addresses.")
+		printUncheckedHosts(text, result.Unchecked)
 	})
 	return err
 }

@@ -53,6 +53,7 @@ func (app *application) newReclaimCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&request.IsDestroyed, "destroyed", false, "record that the hosts and their containers are gone for good")
 	command.Flags().BoolVar(&request.SkipsSilent, "skip-silent", false, "ignore a later daemon on the same machine that went silent before it had joined")
+	command.Flags().BoolVar(&request.IgnoresSandboxes, "ignore-sandboxes", false, "assert that the containers whose addresses no scan shows have none of these hosts")
 	return command
 }
 

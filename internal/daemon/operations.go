@@ -32,7 +32,7 @@ func (i *instance) changePlan(request api.PlanChange) (api.PlanChangeResult, err
 	return runCommand(i, i.commands.ChangePlan, command.PlanRequest{Cancellation: request.Cancellation, Change: change, AllowsRouted: request.AllowsRouted, SkipsSilent: request.SkipsSilent})
 }
 
-func (i *instance) finishImport(request api.ImportFinishRequest) (api.Empty, error) {
+func (i *instance) finishImport(request api.ImportFinishRequest) (api.ImportFinishResult, error) {
 	return runCommand(i, i.commands.FinishImport, request)
 }
 

@@ -21,3 +21,7 @@ Guests that use only IPv6, or are behind macvtap, a passed-through card or a tap
 ## Cost
 
 On a host with an open tap interface, such a scan takes 150 ms longer, as does each scan with a sample. If a guest stops before a sample has reached it during the pause of another, its address stays gated until that pause ends, and `check` reports it.
+
+## Guests with only IPv6
+
+In a cluster with an IPv6 prefix, the scan also sends a neighbor solicitation for each probed address's partner (`TestReleasedAddressOfAGuestWithOnlyIPv6StaysGated`). Its source is a fixed link-local address: the unspecified one would fail the duplicate address detection of a guest that is starting. That doubles the probes on a host with a tap.

@@ -25,3 +25,7 @@ Newer kernels do, with `listns`, whose cost does not depend on the number of des
 ## Cost
 
 A container can still delay the reuse of exactly those addresses. Where the search is slow, the first scan and commands miss a hidden namespace until a search has reached it. That matters for an address that was configured there without an allocation.
+
+## A further attempt
+
+`listns` still returned `ENOSYS`, on Linux 7.3. The daemon does know that its search is unfinished, but it can only wait or serve, and any container can prolong the wait. A restart is not affected by a namespace that an earlier daemon of that boot has found, since the kernel keeps its peer ID.

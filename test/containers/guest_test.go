@@ -239,3 +239,32 @@ func TestReleasedAddressIsReusedOnceAPersistentTapIsClosed(t *testing.T) {
 		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", address)...)
 	})
 }
+
+// The guest is the kernel's own stack, behind a second tap whose frames this test copies.
+func TestReleasedAddressOfAGuestWithOnlyIPv6StaysGated(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		host.runRinglet("allocate", "machine", "--address", "10.32.0.8")
+		outer, inner := openTap(t, "outer"), openTap(t, "inner")
+		// The scan takes no address of another user's namespace on a tap for connected.
+		runCommand(t, "sh", "-ec", `mkfifo /run/pid; unshare --user --map-root-user --net sh -c 'echo $$ >/run/pid; exec sleep 600' >/dev/null 2>&1 &
+			ip netns attach machine $(cat /run/pid); ip link set inner netns machine up; ip -n machine address add $0/128 dev inner nodad`,
+			netip.MustParsePrefix(ipv6Prefix).Addr().String()+"8")
+		for from, to := range map[int]int{outer: inner, inner: outer} {
+			go func() {
+				for frame := make([]byte, 2048); ; {
+					if count, err := unix.Read(from, frame); err == nil {
+						_, _ = unix.Write(to, frame[:count])
+					} else if errors.Is(err, unix.EBADFD) {
+						return
+					}
+				}
+			}()
+		}
+		host.runRinglet("release", "machine")
+		host.requireGated("10.32.0.8")
+		runCommand(t, "ip", "link", "delete", "outer")
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", "10.32.0.8")...)
+	})
+}

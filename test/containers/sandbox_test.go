@@ -128,3 +128,15 @@ func TestRestrictedDaemonStillFindsAReleasedAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestImportKeepsTheRunningRowOfAGuestOfTheHost(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startHost(t, nil, "--cidr", fleetBlock, "--name", "a-001", "--listen", "127.0.0.1:0")
+		host.runRinglet("init", "--import")
+		startGuest(t, "machine", "10.32.0.9")
+		require.Contains(t, host.failRinglet("import", "--empty"), "the guest of the tap interface")
+		writeFile(t, "/run/pods", "NAME,STATUS,IP,NODE\nmachine,Running,10.32.0.9,a\n")
+		host.runRinglet("import", "--node", "a", "/run/pods")
+		require.Equal(t, map[string]string{"machine": "10.32.0.9"}, host.listAllocations())
+	})
+}

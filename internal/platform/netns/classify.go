@@ -23,7 +23,7 @@ func (t *topology) describeNamespaces(entries []*indexEntry, request Request) []
 	isCopy := t.newCopyLookup(holders)
 	namespaces := make([]Namespace, len(entries))
 	for index, entry := range entries {
-		namespace := Namespace{Reference: entry.describeEntry(), IsSandbox: index > 0 && request.IsThorough && t.isSandbox(entry)}
+		namespace := Namespace{Reference: entry.describeEntry(), IsSandbox: index > 0 && request.IsThorough && t.isSandbox(entry, request)}
 		for _, address := range entry.addresses {
 			// Only a thorough scan has a use for an address outside the blocks, or for the only holder of an allocation.
 			isIrrelevant := !request.IsThorough && (!request.isInBlock(address.Addr) || (len(holders[address.Addr]) == 1 && request.isAllocated(address.Addr)))
@@ -61,12 +61,26 @@ func (t *topology) reachesHost(key linkKey) bool {
 	return (key.entry.mayBeRelayed(holder) && holder.isOpenEthernet()) || t.isConnected(key)
 }
 
-func (t *topology) isSandbox(entry *indexEntry) bool {
-	if slices.ContainsFunc(entry.addresses, func(address interfaceAddress) bool { return address.Is4() && isGlobal(address) }) {
-		return false
+// isSandbox reads no links of a namespace that shows the address of its allocation, which explains it.
+func (t *topology) isSandbox(entry *indexEntry, request Request) bool {
+	hasAddress, hasIPv4 := map[uint32]bool{}, false
+	for _, address := range entry.addresses {
+		if address.Is4() && request.isRecorded(address.Addr, entry.Reference) {
+			return false
+		} else if isGlobal(address) {
+			hasAddress[address.linkIndex], hasIPv4 = true, hasIPv4 || address.Is4()
+		}
 	}
-	return t.getLinks(entry).hasLink(func(candidate link) bool {
-		return candidate.remoteID != noPeerID && candidate.flags&unix.IFF_UP != 0 && t.isConnected(linkKey{entry, candidate.index})
+	links, hasGuest := t.getLinks(entry), map[uint32]bool{}
+	for _, port := range links.byIndex {
+		if port.kind == tunKind && port.masterIndex != 0 && port.isOpenEthernet() {
+			hasGuest[port.masterIndex] = true
+		}
+	}
+	return links.hasLink(func(candidate link) bool {
+		isExplained := hasIPv4 && !hasGuest[candidate.masterIndex] && (hasAddress[candidate.index] ||
+			slices.ContainsFunc(links.neighbors[candidate.index], func(index uint32) bool { return hasAddress[index] }))
+		return !isExplained && candidate.remoteID != noPeerID && candidate.flags&unix.IFF_UP != 0 && t.isConnected(linkKey{entry, candidate.index})
 	})
 }
 

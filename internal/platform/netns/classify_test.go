@@ -64,7 +64,7 @@ func TestNamespaceWithUnreadableLinksFailsTheScan(t *testing.T) {
 		return links.isAttached(Request{}, Release{Namespace: entry.Reference}, entry) || links.err != nil
 	}
 	links := newTopology(x)
-	links.isSandbox(entry)
+	links.isSandbox(entry, Request{})
 	require.Error(t, links.err)
 	require.True(t, isKeptGated())
 	entry.hasEnded = true

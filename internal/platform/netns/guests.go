@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A guest gets probeCount ARP probes for each address, and probeInterval to answer each.
+	// A guest gets probeCount probes for each address, and probeInterval to answer each.
 	probeCount    = 3
 	probeInterval = 50 * time.Millisecond
 	// maxProbeBatchSize fits the queue of a tap interface, which its guest empties within batchInterval.
@@ -20,7 +20,7 @@ const (
 	batchInterval     = 2 * time.Millisecond
 )
 
-// Guest is the reaction of the virtual machine behind one tap interface to ARP probes.
+// Guest is the reaction of the virtual machine behind one tap interface to the probes.
 type Guest struct {
 	// Addresses holds those of the probed addresses that the guest has.
 	Addresses []netip.Addr
@@ -34,7 +34,7 @@ type Guest struct {
 	IsTapDown bool
 }
 
-// FindGuestAddresses probes the IPv4 addresses on each open tap interface of the caller's namespace,
+// FindGuestAddresses probes the addresses on each open tap interface of the caller's namespace,
 // and returns the guests by the index of their tap. It returns at once if there is no such interface.
 func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, error) {
 	if len(addresses) == 0 {
@@ -48,7 +48,7 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EAFNOSUPPORT) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("open a socket for ARP probes: %w", err)
+		return nil, fmt.Errorf("open a socket for the probes of guests: %w", err)
 	}
 	defer unix.Close(socket.descriptor)
 	isLate, isBusy, wasDown, isFlooded := map[int]bool{}, map[int]bool{}, map[int]bool{}, false
@@ -87,6 +87,12 @@ func (s *Scanner) FindGuestAddresses(addresses []netip.Addr) (map[int]Guest, err
 		guests[index] = guest
 	}
 	return guests, nil
+}
+
+// ListGuestTaps returns, in order, the indexes of the caller's tap interfaces that a process has open.
+func (s *Scanner) ListGuestTaps() ([]int, error) {
+	taps, err := s.listTaps()
+	return slices.Sorted(maps.Keys(taps)), err
 }
 
 // listTaps returns, by index, the tap interfaces that a process has open.

@@ -27,8 +27,8 @@ type Namespace struct {
 	PrivateAddresses []netip.Addr
 	// Broadcasts holds the broadcast addresses of the prefixes of Addresses, if they are in a block.
 	Broadcasts []netip.Addr
-	// IsSandbox means that the namespace is connected but shows no address, as under gVisor,
-	// whose own network stack has the address. Only a thorough scan sets it.
+	// IsSandbox means that a connected interface shows no address, as under gVisor, or leads to
+	// a virtual machine. Their own network stacks have the address. Only a thorough scan sets it.
 	IsSandbox bool
 }
 

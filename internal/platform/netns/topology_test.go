@@ -87,3 +87,14 @@ func TestScanReadsAnInterfaceThatExceedsADatagram(t *testing.T) {
 		require.Equal(t, map[string]string{"pod": "[] [10.32.0.2] false"}, describeScan(t, scanner.ReadNamespaces(Request{})))
 	})
 }
+
+func TestAddressOnOneInterfaceHidesNoSandboxOnAnother(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" second 172.30.0.9; ip link add port up type veth peer name eth1 netns second; ip -n second link set eth1 up
+			connect "" bridged; ip -n bridged link add lan up type bridge; ip -n bridged link set eth0 master lan; ip -n bridged address add 10.32.0.3 dev lan`)
+		addOpenTap(t, "bridged")
+		runScript(t, "ip -n bridged link set tap0 master lan")
+		require.Equal(t, map[string]string{"second": "[172.30.0.9] [] true", "bridged": "[10.32.0.3] [] true"},
+			describeScan(t, scanner.ReadNamespaces(Request{IsThorough: true})))
+	})
+}

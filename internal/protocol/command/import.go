@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/container"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
+	"ringlet/internal/protocol/gate"
 )
 
 // importFinish is one call of FinishImport.
@@ -19,13 +20,14 @@ type importFinish struct {
 	api.ImportFinishRequest
 	// handled holds the shared addresses for which the call has requested a reservation.
 	handled block.Set
-	done    func(api.Empty, error)
+	result  api.ImportFinishResult
+	done    func(api.ImportFinishResult, error)
 }
 
 // FinishImport reserves the addresses that hosts share, and then declares, for the whole cluster, that the import is
 // complete. Unless request.IsForced, it refuses if any host has not imported, does not answer, or was recently
 // refused a link, or if a reservation fails.
-func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.Empty, error)) {
+func (r *Runner) FinishImport(request api.ImportFinishRequest, done func(api.ImportFinishResult, error)) {
 	call := &importFinish{Runner: r, ImportFinishRequest: request, done: done}
 	switch err := r.Auditor.CheckReady(); {
 	case err != nil || !r.node.Replica.IsImporting():
@@ -48,8 +50,9 @@ func (c *importFinish) inspectHosts() {
 	c.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		var err error
 		if !c.IsForced {
-			err = cmp.Or(c.checkHostsImported(survey), c.checkHostAddressesImported(inspections))
+			err = cmp.Or(c.checkHostsImported(survey), c.checkScansPrivileged(inspections), c.checkHostAddressesImported(inspections))
 		}
+		c.result.Unchecked = listUnchecked(survey, inspections)
 		shared := c.collectSharedOffsets(inspections)
 		shared.AndNot(&c.handled.Bitmap)
 		if err != nil || shared.IsEmpty() {
@@ -118,7 +121,7 @@ func (c *importFinish) finishCall(err error) {
 	if err == nil {
 		err = c.node.Replica.SetFlags(replica.ImportComplete, replica.Local)
 	}
-	c.done(api.Empty{}, err)
+	c.done(c.result, err)
 }
 
 func (r *Runner) checkHostsImported(survey *audit.Survey) error {
@@ -135,6 +138,18 @@ func (r *Runner) checkHostsImported(survey *audit.Survey) error {
 			"let it join and import, or stop its daemon, and repeat this command a minute later", formatList("%s", refusals))
 	}
 	return nil
+}
+
+// checkScansPrivileged refuses if a host's scan can miss a container that its input lacks, unless its operator has chosen that.
+func (r *Runner) checkScansPrivileged(inspections []audit.Inspection) error {
+	restricted := listRestrictions(inspections, func(restriction string) bool {
+		return restriction != gate.DisabledRestriction && restriction != gate.PeersRestriction
+	})
+	if len(restricted) == 0 {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseImportIncomplete, "the import may be incomplete, because these daemons cannot inspect every network namespace: %s; "+
+		"give them the packaged privileges, and repeat their imports", formatList("%s", restricted))
 }
 
 // checkHostAddressesImported refuses if no host has allocated an address of a host's own interface.

@@ -61,5 +61,5 @@ func TestHostWithARestrictedScanIsUnchecked(t *testing.T) {
 
 // CheckSandboxes exposes checkSandboxes to the tests that need a simulated cluster.
 func (r *Runner) CheckSandboxes(inspections []audit.Inspection) error {
-	return r.checkSandboxes(inspections)
+	return r.checkClosedSuccessorScans(inspections)
 }

@@ -88,3 +88,21 @@ func TestRecoveryAcceptsRestrictedScansOfHostsThatHaveLostNoState(t *testing.T) 
 	cluster.RunFor(time.Minute)
 	require.NoError(t, sites[0][0].Recover().Wait().Err)
 }
+
+func TestReclaimRefusesBesideASandboxOfAHostThatHasLostItsState(t *testing.T) {
+	for _, ignoresSandboxes := range []bool{false, true} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+		operator, sandboxes := sites[0][0], []allocator.Namespace{{Inode: 7}}
+		request := api.ReclaimRequest{Hosts: []string{sites[0][4].ID().String()}, IsDestroyed: true}
+		successor := sites[0][4].Reinstall()
+		successor.Kernel.Sandboxes, operator.Kernel.Sandboxes = sandboxes, sandboxes
+		cluster.RunFor(time.Minute)
+		_, err := runCommand(t, cluster, operator, operator.Commands.ReclaimHosts, request)
+		requireRefusal(t, err, advice.CauseUnknownSandboxes, successor.Config.Name)
+		if request.IgnoresSandboxes = ignoresSandboxes; !ignoresSandboxes {
+			successor.Kernel.Sandboxes = nil
+		}
+		_, err = runCommand(t, cluster, operator, operator.Commands.ReclaimHosts, request)
+		require.NoError(t, err)
+	}
+}

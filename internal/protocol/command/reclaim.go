@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/reclaim"
@@ -36,7 +37,7 @@ func (r *Runner) ReclaimHosts(request api.ReclaimRequest, done func(ReclaimResul
 	case len(request.Hosts) == 0:
 		done(ReclaimResult{}, api.NewError(api.InvalidRequest, "\"hosts\" is empty; list at least one identity or name"))
 	case request.IsDestroyed:
-		r.checkDestroyed(request.Hosts, request.SkipsSilent, reclaim)
+		r.checkDestroyed(request, reclaim)
 	default:
 		reclaim(nil, nil)
 	}
@@ -83,9 +84,10 @@ func (r *Runner) omitUnimportedAddresses(survey *audit.Survey, inspections []aud
 	return remaining
 }
 
-// checkDestroyed refuses if a running container has an address of one of hosts. That
+// checkDestroyed refuses if a running container has an address of one of request.Hosts. That
 // happens after a host has lost its state, and has rejoined under a new identity.
-func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]api.UncheckedHost, error)) {
+func (r *Runner) checkDestroyed(request api.ReclaimRequest, done func([]api.UncheckedHost, error)) {
+	hosts := request.Hosts
 	if err := r.node.CheckConfirmed(); err != nil {
 		done(nil, api.NewError(api.NotReady, "%v", err))
 		return
@@ -116,7 +118,10 @@ func (r *Runner) checkDestroyed(hosts []string, skipsSilent bool, done func([]ap
 		if err == nil {
 			err = r.checkSuccessors(declared, survey)
 		}
-		if err == nil && !skipsSilent {
+		if err == nil && !request.IgnoresSandboxes {
+			err = r.checkSandboxes(r.selectSuccessors(inspections, func(member *epoch.Member) bool { return declared[member.ID.String()] }))
+		}
+		if err == nil && !request.SkipsSilent {
 			err = r.checkJoiners(declared, survey, inspections)
 		}
 		done(unchecked, err)

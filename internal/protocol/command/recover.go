@@ -1,11 +1,10 @@
 package command
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
@@ -80,44 +79,14 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, ignoresSandboxe
 		}
 		err := r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked)
 		if err == nil && !ignoresSandboxes {
-			err = r.checkSandboxes(inspections)
+			err = r.checkClosedSuccessorScans(inspections)
 		}
 		done(nil, err)
 	})
 }
 
-// checkSandboxes refuses if a host that has replaced a closed domain's member may have a container whose
-// address no scan shows: it has an unknown sandbox, or its scan is restricted.
-func (r *Runner) checkSandboxes(inspections []audit.Inspection) error {
-	var closed []*epoch.Member
-	state, machineIDs := r.node.Replica, map[hostid.ID]string{}
-	for _, newest := range state.ListPeerEpochs() {
-		for _, member := range newest.Members {
-			if machineIDs[member.ID] = member.MachineID; state.IsClosed(newest.Domain) {
-				closed = append(closed, member)
-			}
-		}
-	}
-	var hosts []api.Host
-	var restricted []string
-	for _, inspection := range inspections {
-		id, _ := hostid.Parse(inspection.Host.ID) // A host without an identity matches no node.
-		isPredecessor := func(member *epoch.Member) bool {
-			return member.ID.Node != id.Node && (strings.EqualFold(member.Name, inspection.Host.Name) || (member.MachineID != "" && member.MachineID == machineIDs[id]))
-		}
-		if inspection.UnknownSandboxCount > 0 && slices.ContainsFunc(closed, isPredecessor) {
-			hosts = append(hosts, inspection.Host)
-		} else if inspection.Restriction != "" && slices.ContainsFunc(closed, isPredecessor) {
-			restricted = append(restricted, fmt.Sprintf("%q (%.200s)", inspection.Host, inspection.Restriction))
-		}
-	}
-	switch {
-	case len(hosts) > 0:
-		return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
-			"and have connected network namespaces that show no address, as sandboxes do: %s", formatList("%q", hosts))
-	case len(restricted) > 0:
-		return r.refuseCommand(advice.CauseUnknownSandboxes, "no address was returned, because these hosts have lost their state, "+
-			"and their restricted scans can miss containers that have run since before the loss: %s", formatList("%s", restricted))
-	}
-	return nil
+// checkClosedSuccessorScans refuses if a host that has replaced a closed domain's member may have a container whose address no scan shows.
+func (r *Runner) checkClosedSuccessorScans(inspections []audit.Inspection) error {
+	successors := r.selectSuccessors(inspections, func(member *epoch.Member) bool { return r.node.Replica.IsClosed(member.ID.Domain) })
+	return cmp.Or(r.checkSandboxes(successors), r.checkScansUnrestricted(successors))
 }

@@ -47,7 +47,7 @@ type Scan struct {
 	// Namespaces holds every namespace that was found, and Host is the daemon's own.
 	Namespaces []allocator.Namespace
 	Host       allocator.Namespace
-	// Sandboxes holds the namespaces that are connected but show no address, if the scan was awaited.
+	// Sandboxes holds the namespaces that may hide an address, and a description of each guest of the host, if the scan was awaited.
 	Sandboxes []allocator.Namespace
 	// Attached holds the offsets of the ticket's Located whose namespace has the address or may hide it.
 	Attached []block.Offset
@@ -60,8 +60,11 @@ type Scan struct {
 	Restriction string
 }
 
-// DisabledRestriction is the Restriction of a scan that reads nothing.
-const DisabledRestriction = "--scan is off"
+// These are the Restriction of a scan that its setting limits to no namespace, and to those with a peer ID.
+const (
+	DisabledRestriction = "--scan is off"
+	PeersRestriction    = "it scans only peer namespaces"
+)
 
 // Scanner starts a scan, and calls done on the event loop.
 type Scanner func(ticket quarantine.Ticket, done func(Scan))

@@ -77,6 +77,9 @@ func (g *guestProber) addGuestAddresses(scan *gate.Scan, ticket quarantine.Ticke
 	var addresses []netip.Addr
 	for _, offset := range probed.ToArray() {
 		addresses = append(addresses, plan.ToAddress(offset))
+		if plan.IPv6Prefix.IsValid() {
+			addresses = append(addresses, plan.ToIPv6Address(offset))
+		}
 	}
 	guests, err := g.findAddresses(addresses)
 	if scan.Err = cmp.Or(scan.Err, err); len(addresses) > 0 && err == nil {

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -31,6 +33,16 @@ func (s *Scanner) readNamespaces(ticket quarantine.Ticket) gate.Scan {
 	}
 	scan := convertScan(s.namespaces.ReadNamespaces(request), plan)
 	scan.IsSearchPending = isSearchPending
+	if s.config.Mode == Peers {
+		scan.Restriction = gate.PeersRestriction
+	}
+	if ticket.IsAwaited {
+		taps, err := s.namespaces.ListGuestTaps()
+		for _, index := range taps {
+			scan.Sandboxes = append(scan.Sandboxes, container.Namespace{Path: fmt.Sprint("the guest of the tap interface with index ", index)})
+		}
+		scan.Err = cmp.Or(scan.Err, err)
+	}
 	s.guests.addGuestAddresses(&scan, ticket, plan)
 	return scan
 }

@@ -43,8 +43,8 @@ func (h *Host) CheckFleet() *Call[api.CheckResult] {
 }
 
 // FinishImport runs `ringlet import --finish --force`.
-func (h *Host) FinishImport() *Call[api.Empty] {
-	return startCall(h, "finish the import", func(call *Call[api.Empty]) {
+func (h *Host) FinishImport() *Call[api.ImportFinishResult] {
+	return startCall(h, "finish the import", func(call *Call[api.ImportFinishResult]) {
 		h.Commands.FinishImport(api.ImportFinishRequest{IsForced: true}, call.sendDurableReply)
 	})
 }

@@ -29,5 +29,8 @@ var commandMutations = []Mutation{
 	removeGuard("plan-ignores-silent-hosts", "command/plan.go", "len(silent) == 0 ||", "len(silent) >= 0 ||"),
 	removeTestedRule("delayed-proposal-applies", planningTests,
 		Edit{"protocol/planning/planning.go", "if message.BaseRevision != plan.Revision {", "if message.BaseRevision = plan.Revision; false {"}),
+	removeGuard("guard-judges-outdated-plan", "command/plan.go", "return errGuardOutdated", "return nil"),
+	removeGuard("reclaim-ignores-sandboxes", "command/reclaim.go", "!request.IgnoresSandboxes", "false"),
+	removeGuard("holder-requests-no-round", "membership/unowned.go", "current.Count() > recorded.Count()", "false"),
 	removeGuard("raise-ignores-silent-sites", "command/version.go", "return margin > 0", "return margin >= 0"),
 }

@@ -34,7 +34,7 @@ var planMutations = []Mutation{
 		Edit{"protocol/audit/report.go", "if kernel.Err != nil {", "if false {"}),
 	removeTestedRule("import-finishes-without-scan", Test{"internal/testing/simulator/scenario", "TestImportDoesNotFreeTheGateway"},
 		Edit{"protocol/command/import.go", "r.checkScansComplete(inspections); err != nil {\n\t\treturn err", "r.checkScansComplete(inspections); err != nil {\n\t\treturn nil"}),
-	removeGuard("recovery-trusts-restricted-scan", "command/recover.go", "case len(restricted) > 0:", "case false:"),
+	removeGuard("recovery-trusts-restricted-scan", "command/sandboxes.go", "if len(restricted) == 0 {", "if true {"),
 	removeTestedRule("every-domain-selects-itself", planningTests,
 		Edit{"core/epoch/plan.go", "plan.Domain == 0 && e.takesOver(NetworkOffset):", "plan.Domain == 0:"}),
 	removeTestedRule("reservation-stays-free", planningTests, Edit{"core/hold/index.go", "x.free[tier].Subtract(remaining)", "_ = tier"}),

@@ -261,7 +261,7 @@ func TestRefusalOfUnreserveListsEachAddressOnce(t *testing.T) {
 func (s *script) finishImport(operator *host) error {
 	result := errors.New("no reply")
 	operator.RunOnLoop("finish the import", func() {
-		operator.Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.Empty, err error) { result = err })
+		operator.Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.ImportFinishResult, err error) { result = err })
 	})
 	s.RunFor(time.Minute)
 	return result
@@ -428,4 +428,41 @@ func TestVirtualIPBlocksRecoverAfterARestartOfItsDaemon(t *testing.T) {
 		s.RunFor(5 * time.Minute)
 		s.ErrorContains(surviving[0].Recover().Wait().Err, "that an interface has")
 	})
+}
+
+func TestImportDoesNotFinishWhileADaemonLacksThePrivilegesToScan(t *testing.T) {
+	runScript(t, smallBlock, func(s *script) {
+		hosts := s.startImportingHosts()
+		hosts[1].Kernel.Restriction, hosts[2].Kernel.Restriction = "it lacks CAP_SYS_ADMIN", gate.PeersRestriction
+		err := s.finishImport(hosts[0])
+		s.ErrorContains(err, `"a-1" (it lacks CAP_SYS_ADMIN)`)
+		s.NotContains(err.Error(), "a-2")
+		s.Len(hosts[0].FinishImport().Wait().Result.Unchecked, 2)
+	})
+}
+
+func TestVirtualIPThatMovesAfterTheImportOutlastsItsImporter(t *testing.T) {
+	for name, endImporter := range map[string]func(*host){"release": func(importer *host) { importer.ReleaseAll() }, "destruction": (*host).Destroy} {
+		t.Run(name, func(t *testing.T) {
+			options := smallBlock
+			options.HasFenceHook = true
+			runScript(t, options, func(s *script) {
+				hosts := s.startMigratedHosts()
+				hosts = append(hosts, s.AddHosts("a", 2)...)
+				s.RunFor(time.Minute)
+				importer, holder := hosts[1], hosts[2]
+				offset := importer.Allocate(simulator.SharedGatewayID).Wait().Result
+				holder.Kernel.HostAddresses.Add(offset)
+				s.RunFor(2 * time.Minute)
+				// A stopped daemon claims nothing.
+				holder.Crash()
+				s.RunFor(time.Minute)
+				endImporter(importer)
+				s.RunFor(2 * time.Minute)
+				for _, other := range s.FilterHosts((*host).IsServing) {
+					s.Error(other.Claim(offset).Wait().Err)
+				}
+			})
+		})
+	}
 }
