@@ -72,6 +72,8 @@ type instance struct {
 	verified, left, stale chan struct{}
 	staleness             savedstate.Staleness
 	startLastAlive        sync.Once
+	// allocationUpdates tells recordLastAlive whether the host may allocate.
+	allocationUpdates chan bool
 
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
 	moved         chan struct{}
@@ -91,7 +93,7 @@ func startInstance(config *Config, logger *slog.Logger, requestMetrics *metrics.
 		config: config, logger: logger, metrics: requestMetrics, loop: eventloop.Start(), store: store,
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
-		moved: make(chan struct{}),
+		moved: make(chan struct{}), allocationUpdates: make(chan bool, maxPhaseChangeCount),
 		advertised: advertise.Selector{
 			Configured: config.Advertise, Seeds: config.Seeds, DataDirectory: config.Storage.DataDirectory, Route: route,
 		},
@@ -160,6 +162,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 	}, i.environment, i.transport)
 	i.node.Allocator.Quarantine.SetHostNamespace(scan.IdentifyHostNamespace())
 	i.node.Verifier.SetAliasCheck(i.advertised.IsAlias)
+	i.node.Verifier.SetClocks(readClocks)
 	i.node.Founder.SetToken(foundingToken{i})
 	i.requests = i.newRequestService()
 	i.importHost = i.newImportHost(i.config.Storage.DataDirectory)

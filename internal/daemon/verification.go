@@ -1,18 +1,29 @@
 package daemon
 
 import (
+	"time"
+
 	"ringlet/internal/api"
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/protocol/view"
+	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/savedstate"
 )
+
+// maxPhaseChangeCount bounds the calls of saveProgress in one process: two for the phase Blocked, and one for each other.
+const maxPhaseChangeCount = 4
+
+func readClocks() (now time.Time, uptime time.Duration) { return time.Now(), spool.ReadUptime() }
 
 // saveProgress runs on the event loop.
 func (i *instance) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {
 		i.store.SaveProgress(progress)
+	}
+	if progress.Phase.AllowsAllocation() || !progress.IsRecent {
+		i.allocationUpdates <- progress.Phase.AllowsAllocation()
 		i.startLastAlive.Do(func() { i.goroutines.Go(i.recordLastAlive) })
 	}
 	if progress.Phase != verification.Confirmed {
@@ -24,7 +35,7 @@ func (i *instance) saveProgress(progress verification.Progress) {
 }
 
 func (i *instance) recordLastAlive() {
-	i.store.RecordLastAlive(i.lifetime, i.advertised.Endpoint, i.advertised.LacksAddress)
+	i.store.RecordLastAlive(i.lifetime, i.advertised.Endpoint, i.advertised.LacksAddress, i.allocationUpdates)
 }
 
 // awaitVerification delays a query whose answer a stale state would falsify.

@@ -153,3 +153,9 @@ func (o *Overlay) ListKeepers() []hostid.Node { return o.topology.ListKeepers() 
 
 // HasUnlistedSeed reports whether an entry of --join is not known to lead to a member.
 func (o *Overlay) HasUnlistedSeed() bool { return o.topology.HasUnlistedSeed() }
+
+// ListLivePeers returns, on a host that is not confirmed, the peers that have proved to run.
+func (o *Overlay) ListLivePeers() []messaging.LivePeer { return o.links.ListLivePeers() }
+
+// GetLongestRoundTrip returns the longest time that a peer's machine has taken to accept a dial.
+func (o *Overlay) GetLongestRoundTrip() time.Duration { return o.links.GetLongestRoundTrip() }

@@ -109,6 +109,7 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 			}
 		}
 	}
+	blockers = slices.DeleteFunc(blockers, func(id hostid.ID) bool { return slices.Contains(confirmation.Witnesses, id.Node) })
 	if len(blockers) == 0 && !confirmation.HasNewEndpoint {
 		return
 	}

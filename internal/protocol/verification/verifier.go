@@ -4,6 +4,7 @@
 package verification
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ const (
 	RelayTimeout = 10 * time.Second
 	// SpreadTimeout is the time in which the waves of a busy ring bring a record to every host.
 	SpreadTimeout = 5 * time.Second
+	// clockCheckInterval is how soon an unconfirmed host notices a step of its clock.
+	clockCheckInterval = 250 * time.Millisecond
 )
 
 // ErrPending explains the phase Pending.
@@ -43,10 +46,10 @@ type Phase string
 const (
 	// Pending means that requests wait for the peers.
 	Pending Phase = "pending"
-	// Blocked means that no peer has answered after a long or unknown downtime.
+	// Blocked means that no peer has answered after a long or unknown downtime, or that a running peer cannot answer.
 	// The host returns no address.
 	Blocked Phase = "blocked"
-	// Provisional means that no peer has answered after a short downtime. The host allocates.
+	// Provisional means that no peer has shown that it runs after a short downtime. The host allocates.
 	Provisional Phase = "provisional"
 	// Confirmed means that a peer or the operator has confirmed the state, or that it needed no confirmation.
 	Confirmed Phase = "confirmed"
@@ -62,6 +65,8 @@ type Progress struct {
 	BootMilliseconds int64 `json:"boot_milliseconds"`
 	// IsRecent means that the downtime is known to be under MaxDowntime.
 	IsRecent bool `json:"-"`
+	// LatestBootMilliseconds, unless 0, is the Unix time of the machine's boot from which the downtime is a long one.
+	LatestBootMilliseconds int64 `json:"latest_boot_milliseconds,omitempty"`
 	// LastEndpoint is the endpoint of the disk's host before this boot, or empty.
 	LastEndpoint string `json:"-"`
 	// Uptime is the time from the machine's boot to the start of the process.
@@ -70,12 +75,17 @@ type Progress struct {
 
 // BeginBoot returns the progress of a boot's first start. lastAlive is the last
 // time at which the disk's host is known to have been allocating, or zero.
-func BeginBoot(now, lastAlive time.Time, lastEndpoint string) Progress {
+func BeginBoot(now, lastAlive time.Time, lastEndpoint string, uptime time.Duration) Progress {
 	downtime := now.Sub(lastAlive)
 	return Progress{
-		Phase: Pending, LastEndpoint: lastEndpoint,
+		Phase: Pending, LastEndpoint: lastEndpoint, Uptime: uptime, LatestBootMilliseconds: lastAlive.Add(MaxDowntime - uptime).UnixMilli(),
 		BootMilliseconds: max(now.UnixMilli(), lastAlive.UnixMilli()+1), IsRecent: downtime >= 0 && downtime < MaxDowntime,
 	}
+}
+
+// IsDowntimeLong measures the downtime again, with a clock that may have been corrected since BeginBoot.
+func (p Progress) IsDowntimeLong(now time.Time, uptime time.Duration) bool {
+	return p.LatestBootMilliseconds != 0 && now.Add(-uptime).UnixMilli() >= p.LatestBootMilliseconds
 }
 
 // Overlay is the part of *overlay.Overlay that this package uses.
@@ -85,6 +95,8 @@ type Overlay interface {
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
 	HasUnlistedSeed() bool
+	ListLivePeers() []messaging.LivePeer
+	GetLongestRoundTrip() time.Duration
 	ListAdjacentNodes() (successors, predecessors []hostid.Node)
 	OnSuperseded(handle func(by messaging.Peer))
 	ProbeClone(endpoint string, done func(isUndecided bool))
@@ -120,6 +132,7 @@ type Verifier struct {
 	// formerEndpoint is the first value of previousEndpoint.
 	formerEndpoint   string
 	isAlias          func(endpoint string) bool
+	readClocks       func() (now time.Time, uptime time.Duration)
 	isProbing        bool
 	supersededReason string
 }
@@ -135,11 +148,17 @@ func New(environment *env.Environment, clock *env.ActiveClock, overlay Overlay, 
 // SetAliasCheck sets a function that reports whether an endpoint other than the advertised one leads to this process.
 func (v *Verifier) SetAliasCheck(isAlias func(endpoint string) bool) { v.isAlias = isAlias }
 
+// SetClocks sets a function that returns the wall time, and the time since the machine's boot.
+func (v *Verifier) SetClocks(read func() (now time.Time, uptime time.Duration)) { v.readClocks = read }
+
 // Start continues from progress. It must follow the subscription of every
 // component that detects stale state. seeds is the --join list.
 func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress) {
 	v.self, v.progress, v.startedAt, v.loopStartedAt = self, progress, v.clock.Now(), v.environment.Now()
 	v.hasSeeds = slices.ContainsFunc(seeds, func(seed string) bool { return seed != self.Endpoint })
+	if progress.Phase == Provisional && (!progress.IsRecent || (v.readClocks != nil && progress.IsDowntimeLong(v.readClocks()))) {
+		v.progress.Phase, v.progress.IsRecent = Blocked, false
+	}
 	v.announceBoot()
 	v.overlay.OnSuperseded(v.handleSuperseded)
 	v.state.Subscribe(v.handleReplicaChange)
@@ -189,6 +208,8 @@ type Confirmation struct {
 	HasNewEndpoint bool
 	// LacksVoterQuorum means that the other voters that the host has heard from are no quorum, so they cannot have suspended it.
 	LacksVoterQuorum bool
+	// Witnesses lists the hosts that have answered, and so hold no grant that the disk lacks.
+	Witnesses []hostid.Node
 }
 
 // DescribeConfirmation returns the zero value without a witness, as for a cluster's only host.
@@ -197,7 +218,13 @@ func (v *Verifier) DescribeConfirmation() Confirmation {
 		return Confirmation{}
 	}
 	hasNewEndpoint := v.formerEndpoint != "" && (v.isAlias == nil || !v.isAlias(v.formerEndpoint))
-	return Confirmation{hasNewEndpoint, !v.hasQuorumWithout(v.self.Node)}
+	confirmation := Confirmation{HasNewEndpoint: hasNewEndpoint, LacksVoterQuorum: !v.hasQuorumWithout(v.self.Node)}
+	for _, known := range v.witnesses {
+		if known.hasAnswered {
+			confirmation.Witnesses = append(confirmation.Witnesses, known.node)
+		}
+	}
+	return confirmation
 }
 
 // SupersededReason is not empty once another process has precedence for the host's identity.
@@ -208,13 +235,21 @@ func (v *Verifier) Confirm() { v.setPhase(Confirmed) }
 
 // ExplainPhase describes a phase other than Confirmed, and the next step.
 func (v *Verifier) ExplainPhase() string {
-	switch {
-	case v.progress.Phase == Confirmed:
+	if v.progress.Phase == Confirmed {
 		return ""
+	}
+	livePeer, hasLivePeer := v.findLivePeer(v.startedAt, awaitedWithoutWitness)
+	switch {
 	case v.progress.Phase == Pending:
 		return ErrPending.Error()
 	case v.awaitsProbe():
 		return advice.CausePossibleClone.Explainf("the host may be a clone: a process at its previous endpoint %s accepts connections but does not answer", v.previousEndpoint)
+	case v.progress.Phase == Blocked && hasLivePeer && livePeer.State == messaging.PeerRefusing:
+		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because the running peer at %s refuses its key, version or settings, "+
+			"which may be those of an old snapshot", livePeer.Endpoint)
+	case v.progress.Phase == Blocked && v.progress.IsRecent:
+		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because a peer at %s accepts connections but has not answered",
+			cmp.Or(livePeer.Endpoint, "an unknown endpoint"))
 	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
 	case v.progress.Phase == Blocked:
@@ -265,6 +300,7 @@ func (v *Verifier) handleSuperseded(clone messaging.Peer) {
 }
 
 func (v *Verifier) updatePhase() {
+	v.recheckDowntime()
 	if v.progress.Phase != Confirmed && len(v.overlay.Neighbors()) > 0 {
 		// No event reports a change of the adjacent members, the seeds' addresses or a witness's admission.
 		v.task.ScheduleWithin(requestInterval)
@@ -276,22 +312,33 @@ func (v *Verifier) updatePhase() {
 			v.setPhase(Confirmed)
 		}
 	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
-	case v.progress.IsRecent && !v.awaitsProbe():
+	case v.progress.IsRecent && !v.awaitsProbe() && v.hasTimedOut(v.startedAt, PeerTimeout, awaitedWithoutWitness):
 		v.setPhase(Provisional)
+	case v.progress.Phase == Pending && v.isConnecting():
+		v.task.ScheduleWithin(requestInterval)
 	default:
 		v.setPhase(Blocked)
 	}
 }
 
-// hasElapsed is isDue for a time of clock.
-func (v *Verifier) hasElapsed(deadline time.Duration) bool { return v.isDue(deadline - v.clock.Now()) }
+// isConnecting reports whether a slow peer may still answer, so that requests should keep waiting.
+func (v *Verifier) isConnecting() bool {
+	_, found := v.findLivePeer(v.startedAt, awaitedBesideRunningHost)
+	return found
+}
 
-// isDue schedules updatePhase after remaining, if that is positive.
-func (v *Verifier) isDue(remaining time.Duration) bool {
-	if remaining > 0 {
-		v.task.ScheduleWithin(remaining)
+// recheckDowntime follows a clock that was wrong at the daemon's start.
+func (v *Verifier) recheckDowntime() {
+	if v.progress.Phase == Confirmed {
+		return
 	}
-	return remaining <= 0
+	if v.progress.IsRecent && v.readClocks != nil {
+		v.progress.IsRecent = !v.progress.IsDowntimeLong(v.readClocks())
+		v.task.ScheduleWithin(clockCheckInterval)
+	}
+	if !v.progress.IsRecent && v.progress.Phase == Provisional {
+		v.setPhase(Blocked)
+	}
 }
 
 func (v *Verifier) setPhase(next Phase) {
@@ -299,6 +346,7 @@ func (v *Verifier) setPhase(next Phase) {
 		v.environment.Counters.Increment("verification." + string(next))
 		v.progress.Phase = next
 		if next == Confirmed {
+			v.progress.LatestBootMilliseconds = 0
 			for _, known := range v.witnesses {
 				v.queries.Cancel(known.queryID)
 			}

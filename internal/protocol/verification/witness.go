@@ -25,6 +25,10 @@ func (v *Verifier) isNeighbor(node hostid.Node) bool {
 	return slices.ContainsFunc(v.overlay.Neighbors(), func(neighbor messaging.Peer) bool { return neighbor.Node == node })
 }
 
+func (v *Verifier) hasAnswered(node hostid.Node) bool {
+	return slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == node && known.hasAnswered })
+}
+
 // recordWitness counts only gossip links, because only those are checked for a clone.
 func (v *Verifier) recordWitness(peer messaging.Peer) {
 	if v.progress.Phase == Confirmed || !v.isNeighbor(peer.Node) {
@@ -61,9 +65,9 @@ func (v *Verifier) isWitnessed() bool {
 		return false
 	// The disk may predate the second member, which then dials this host.
 	case v.hasSeeds:
-		return v.hasElapsed(v.startedAt + PeerTimeout)
+		return v.hasTimedOut(v.startedAt, PeerTimeout, awaitedWithoutWitness)
 	default:
-		return v.hasElapsed(v.startedAt + WitnessTimeout)
+		return v.hasTimedOut(v.startedAt, WitnessTimeout, awaitedWithoutWitness)
 	}
 }
 
@@ -72,11 +76,7 @@ func (v *Verifier) isWitnessed() bool {
 // Without a quorum, few hosts besides its successors ever get that count. No request waits longer than WitnessTimeout
 // for that if an adjacent member has answered, and the ring is not busy.
 func (v *Verifier) hasNewestCount() bool {
-	hasAnswer := func(nodes []hostid.Node) bool {
-		return slices.ContainsFunc(v.witnesses, func(known witness) bool {
-			return known.hasAnswered && slices.Contains(nodes, known.node)
-		})
-	}
+	hasAnswer := func(nodes []hostid.Node) bool { return slices.ContainsFunc(nodes, v.hasAnswered) }
 	successors, predecessors := v.overlay.ListAdjacentNodes()
 	if len(successors) == 0 {
 		return true
@@ -88,12 +88,7 @@ func (v *Verifier) hasNewestCount() bool {
 	if isRelayed && hasAnswer(successors) {
 		return true
 	}
-	return (isRelayed || hasAnswer(successors) || hasAnswer(predecessors)) && v.hasElapsed(v.startedAt+WitnessTimeout)
-}
-
-// hasUptime is isDue for the time since the machine's boot.
-func (v *Verifier) hasUptime(uptime time.Duration) bool {
-	return v.isDue(v.loopStartedAt - v.progress.Uptime + uptime - v.environment.Now())
+	return (isRelayed || hasAnswer(successors) || hasAnswer(predecessors)) && v.hasTimedOut(v.startedAt, WitnessTimeout, awaitedBesideRunningHost)
 }
 
 // isAdmitted also accepts an owner without a row, whose domain may have lost its quorum after the admission.
@@ -126,7 +121,7 @@ func hasEveryNode(witnesses []witness, sites map[hostid.Node]string) bool {
 
 func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 	confirmed := slices.DeleteFunc(slices.Clone(witnesses), func(known witness) bool { return !known.isConfirmed })
-	return len(confirmed) >= witnessCount || (len(confirmed) > 0 && v.hasElapsed(confirmed[0].comparedAt+WitnessTimeout))
+	return len(confirmed) >= witnessCount || (len(confirmed) > 0 && v.hasTimedOut(confirmed[0].comparedAt, WitnessTimeout, awaitedBesideRunningHost))
 }
 
 // hasEverySite lets hosts that have rebooted together confirm each other, if most voters are among them. WitnessTimeout gives the
@@ -149,5 +144,5 @@ func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]strin
 		timeout = 2 * PeerTimeout
 	}
 	// The first deadline repeats this check after the seeds' names have been resolved.
-	return v.hasElapsed(witnesses[0].comparedAt+WitnessTimeout) && v.hasElapsed(witnesses[0].comparedAt+timeout)
+	return v.hasElapsed(witnesses[0].comparedAt+WitnessTimeout) && v.hasTimedOut(witnesses[0].comparedAt, timeout, awaitedAmongRebootedHosts)
 }

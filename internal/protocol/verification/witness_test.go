@@ -38,7 +38,9 @@ func (o *mockOverlay) HasUnlistedSeed() bool        { return false }
 func (o *mockOverlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
 	return o.successors, o.predecessors
 }
-func (o *mockOverlay) SetBoot(messaging.Boot) {}
+func (o *mockOverlay) ListLivePeers() []messaging.LivePeer { return nil }
+func (o *mockOverlay) GetLongestRoundTrip() time.Duration  { return 0 }
+func (o *mockOverlay) SetBoot(messaging.Boot)              {}
 func (o *mockOverlay) IsNeighborConfirmed(node hostid.Node) bool {
 	return slices.Contains(o.confirmed, node)
 }

@@ -18,7 +18,7 @@ const (
 	// modification time is when the host was last known to be allocating.
 	LastAliveFileName = "last-alive"
 	lastAliveInterval = 30 * time.Second
-	// longDowntimeFileName names an empty file in the data directory. It exists from a start that finds a long or
+	// longDowntimeFileName names an empty file in the data directory. It exists from the moment that the host finds a long or
 	// negative downtime until the host allocates, so that no change of the clock makes that downtime a short one.
 	longDowntimeFileName = "long-downtime"
 )
@@ -44,23 +44,29 @@ func (s *State) readLastEndpoint() string {
 func (s *State) LoadProgress() verification.Progress {
 	// A daemon of cluster version 1 saves no phase.
 	progress := verification.Progress{Phase: verification.Confirmed, IsRecent: true, Uptime: spool.ReadUptime()}
+	_, err := os.Lstat(s.getLongDowntimePath())
+	hasLongDowntime := err == nil
 	if json.Unmarshal(s.Directories().GetVerification().Progress, &progress) == nil {
+		progress.IsRecent = !hasLongDowntime || progress.Phase == verification.Confirmed
 		return progress
 	}
 	var lastAlive time.Time
 	if info, err := os.Stat(s.getLastAlivePath()); err == nil {
 		lastAlive = info.ModTime()
 	}
-	progress = verification.BeginBoot(time.Now(), lastAlive, s.readLastEndpoint())
-	progress.Uptime = spool.ReadUptime()
-	if _, err := os.Lstat(s.getLongDowntimePath()); err == nil {
+	progress = verification.BeginBoot(time.Now(), lastAlive, s.readLastEndpoint(), spool.ReadUptime())
+	if hasLongDowntime {
 		progress.IsRecent = false
 	} else if !progress.IsRecent && !lastAlive.IsZero() {
-		if err := os.WriteFile(s.getLongDowntimePath(), nil, 0o600); err != nil {
-			s.logger.Warn("cannot record the long downtime; the next start measures it again", "error", err)
-		}
+		s.recordLongDowntime()
 	}
 	return progress
+}
+
+func (s *State) recordLongDowntime() {
+	if err := os.WriteFile(s.getLongDowntimePath(), nil, 0o600); err != nil {
+		s.logger.Warn("cannot record the long downtime; the next start measures it again", "error", err)
+	}
 }
 
 // VerifyRestore repeats the verification of a state that only the mirror had, because the runtime directory
@@ -87,23 +93,32 @@ func (s *State) SaveProgress(progress verification.Progress) {
 	}
 }
 
-// RecordLastAlive runs until ctx ends. It must not run on a host that may not allocate, whose next boot would
-// otherwise find a short downtime. An update that is lost only lengthens the downtime.
+// RecordLastAlive runs until ctx ends. It touches the file only while the host may allocate, because the next boot
+// would otherwise find a short downtime. An update that is lost only lengthens the downtime. updates delivers
+// whether the host may allocate, or else has had a long downtime.
 // isFallback means that endpoint is not the host's address, because the machine had none at the start.
-func (s *State) RecordLastAlive(ctx context.Context, endpoint string, isFallback bool) {
+func (s *State) RecordLastAlive(ctx context.Context, endpoint string, isFallback bool, updates <-chan bool) {
 	// With the fallback in the file, the next boot would take its unchanged address for a new one.
 	if previous := s.readLastEndpoint(); isFallback && previous != "" {
 		endpoint = previous
 	}
-	for isWritten := false; ; {
-		_ = os.Remove(s.getLongDowntimePath()) // A failure only makes the next downtime a long one.
-		if !isWritten || os.Chtimes(s.getLastAlivePath(), time.Time{}, time.Now()) != nil {
-			isWritten = os.WriteFile(s.getLastAlivePath(), []byte(endpoint), 0o600) == nil
+	for isWritten, mayAllocate := false, false; ; {
+		var refresh <-chan time.Time
+		if mayAllocate {
+			_ = os.Remove(s.getLongDowntimePath()) // A failure only makes the next downtime a long one.
+			if !isWritten || os.Chtimes(s.getLastAlivePath(), time.Time{}, time.Now()) != nil {
+				isWritten = os.WriteFile(s.getLastAlivePath(), []byte(endpoint), 0o600) == nil
+			}
+			refresh = time.After(lastAliveInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(lastAliveInterval):
+		case <-refresh:
+		case mayAllocate = <-updates:
+			if !mayAllocate {
+				s.recordLongDowntime()
+			}
 		}
 	}
 }

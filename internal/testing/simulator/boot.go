@@ -15,6 +15,8 @@ type bootState struct {
 	progress     *verification.Progress
 	lastAlive    time.Time
 	lastEndpoint string
+	// bootedAt is a time of the simulation.
+	bootedAt, clockOffset time.Duration
 }
 
 func (c *Cluster) getWallTime() time.Time { return time.Unix(1_000_000_000, 0).Add(c.Now()) }
@@ -23,12 +25,20 @@ func (h *Host) loadProgress() verification.Progress {
 	if h.boot.progress != nil {
 		return *h.boot.progress
 	}
-	progress := verification.BeginBoot(h.cluster.getWallTime(), h.boot.lastAlive, h.boot.lastEndpoint)
+	h.boot.bootedAt = h.cluster.Now()
 	if !h.cluster.Options.HasFastBoot {
-		progress.Uptime = verification.RelayTimeout
+		h.boot.bootedAt -= verification.RelayTimeout
 	}
-	return progress
+	now, uptime := h.readClocks()
+	return verification.BeginBoot(now, h.boot.lastAlive, h.boot.lastEndpoint, uptime)
 }
+
+func (h *Host) readClocks() (now time.Time, uptime time.Duration) {
+	return h.cluster.getWallTime().Add(h.boot.clockOffset), h.cluster.Now() - h.boot.bootedAt
+}
+
+// SetClockOffset makes the wall clock by which the host measures its downtime wrong by offset.
+func (h *Host) SetClockOffset(offset time.Duration) { h.boot.clockOffset = offset }
 
 func (h *Host) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {
@@ -77,7 +87,7 @@ func (h *Host) Clone(image disk.Image) *Host {
 // CloneWithoutReboot is Clone for a copy of the running machine, which has its runtime directory too.
 func (h *Host) CloneWithoutReboot() *Host {
 	clone := h.Clone(h.Disk.CopyImage())
-	clone.boot.progress, clone.files.hasMirror = h.boot.progress, h.files.hasMirror
+	clone.boot.progress, clone.boot.bootedAt, clone.files.hasMirror = h.boot.progress, h.boot.bootedAt, h.files.hasMirror
 	return clone
 }
 

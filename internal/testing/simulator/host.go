@@ -154,6 +154,7 @@ func (h *Host) Start() {
 		Counters: h.Counters,
 	}
 	h.Node = node.New(h.completeConfig(), environment, h.transport)
+	h.Node.Verifier.SetClocks(h.readClocks)
 	h.Node.Founder.SetToken(foundingToken{h})
 	h.Commands = command.NewRunner(environment, h.Node, command.Driver{ReadInterfaces: h.readInterfaces, GetState: h.getDriverState, RunInBackground: h.runInBackground})
 	h.requests = request.NewPath(h.Node, requestDriver{h.loop, h.Disk})

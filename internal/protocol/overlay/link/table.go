@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/expiring"
 )
 
 // Events is how the Table calls the components above it.
@@ -51,6 +52,7 @@ type Table struct {
 	Standing []*Link
 	expiry   *env.Task
 	dialTimeouts
+	livePeers
 }
 
 // NewTable returns a table without links that reports to events.
@@ -59,6 +61,7 @@ func NewTable(host *Host, transport env.Transport, events Events) *Table {
 		Host: host, Transport: transport, Problems: &ProblemLog{environment: host.Environment}, events: events,
 		ByID: make(map[env.LinkID]*Link), dialTimeouts: newDialTimeouts(host.Environment),
 	}
+	t.failures = expiring.NewCache[string, messaging.LivePeer](host.Environment, failureRetention)
 	t.expiry = env.NewTask(host.Environment, t.expireLinks)
 	return t
 }
@@ -90,6 +93,11 @@ func (t *Table) DialLink(endpoint string, node hostid.Node, reason Purpose, hand
 	dialed := &Link{ID: id, dialID: id, Purpose: reason, endpoint: endpoint, Peer: messaging.Peer{Node: node}}
 	dialed.handleDialResult = func(reply *Hello, err error) {
 		t.recordDialTimeout(dialed)
+		if err != nil {
+			t.recordLinkFailure(dialed, reply, err)
+		} else {
+			t.failures.RemoveKey(endpoint)
+		}
 		if node != 0 && errors.Is(err, env.ErrUnknownKey) {
 			t.Problems.RecordProblem(endpoint, memberKeyError{err})
 		}
@@ -129,6 +137,7 @@ func (t *Table) HandleDialAccepted(id env.LinkID) {
 	if l := t.ByID[id]; l != nil {
 		l.IsAccepted, l.AcceptedAt = true, t.Environment.Now()
 		t.recordRoundTrip(l)
+		t.longestRoundTrip = max(t.longestRoundTrip, min(l.AcceptedAt-l.OpenedAt, longDialTimeout))
 		if l.HandleAcceptance != nil {
 			l.HandleAcceptance()
 		}
@@ -304,6 +313,9 @@ func (t *Table) removeLink(l *Link, cause error) {
 	}
 	t.events.HandleLinkRemoved(l, wasNeighbor, cause)
 	if cause != nil {
+		if l.IsEstablished {
+			t.recordLinkFailure(l, nil, cause)
+		}
 		if l.IsAccepted || l.IsUp {
 			t.Environment.Logger.Debug("link failed", "endpoint", l.endpoint, "purpose", l.Purpose, "established", l.IsEstablished, "reason", cause)
 		}

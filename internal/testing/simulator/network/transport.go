@@ -16,7 +16,7 @@ var (
 	ErrRefused   = errors.New("connection refused")
 	ErrReset     = errors.New("connection closed by the peer")
 	ErrTimeout   = errors.New("connection timed out")
-	ErrWrongKey  = errors.New("the peer has another cluster key")
+	ErrWrongKey  = env.ErrUnknownKey
 	ErrFrameSize = errors.New("a frame exceeds env.MaxFrameBytes")
 )
 

@@ -1,0 +1,64 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/expiring"
+)
+
+// failureRetention outlasts the delay of a redial and its handshake, so a peer that keeps failing stays listed.
+const failureRetention = 2*HandshakeTimeout + longDialTimeout
+
+// livePeers is the part of the Table that remembers proofs of life until the host's boot is confirmed.
+type livePeers struct {
+	// failures holds, by endpoint, the running peers whose last gossip link or dial has failed.
+	failures         expiring.Cache[string, messaging.LivePeer]
+	longestRoundTrip time.Duration
+}
+
+// ListLivePeers returns the peers that have proved to run, while the host's boot is not confirmed. A peer may appear twice.
+func (t *Table) ListLivePeers() (peers []messaging.LivePeer) {
+	for _, endpoint := range slices.Compact(slices.Sorted(slices.Values(t.failures.ListKeys()))) {
+		failed, _ := t.failures.GetEntry(endpoint)
+		peers = append(peers, failed)
+	}
+	for _, l := range t.ListAll() {
+		switch _, hasFailed := t.failures.GetEntry(l.endpoint); {
+		case l.IsInbound && !l.IsEstablished:
+			// No later attempt of this dialer can be told from its first, because its endpoint is unknown.
+			peers = append(peers, messaging.LivePeer{Endpoint: l.endpoint, State: messaging.PeerStalled})
+		case l.Purpose.IsGossip() && (l.IsAccepted || l.IsUp) && !hasFailed:
+			peers = append(peers, messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerConnecting})
+		}
+	}
+	return peers
+}
+
+// GetLongestRoundTrip returns the longest time that a machine has taken to accept a dial.
+func (t *Table) GetLongestRoundTrip() time.Duration { return t.longestRoundTrip }
+
+// recordLinkFailure runs when l has failed with cause. reply is the peer's hello, if that was the reason.
+func (t *Table) recordLinkFailure(l *Link, reply *Hello, cause error) {
+	if t.Boot.IsConfirmed() || !l.Purpose.IsGossip() {
+		return
+	}
+	failed := messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerStalled}
+	switch {
+	case reply != nil && (reply.Cluster != t.GetCluster() || reply.Peer.MaxVersion < t.State.Version()):
+		// A host of another cluster, or one that has been refused since before this state, knows nothing later.
+		return
+	case IsRefusal(cause):
+		failed.State = messaging.PeerRefusing
+	case errors.Is(cause, ErrPeerFull) && len(t.Gossip) == 0:
+	case reply != nil, errors.Is(cause, ErrDialCanceled):
+		return
+	// A proxy without a backend accepts a connection too, but closes it at once.
+	case !l.IsUp && (!l.IsAccepted || t.Environment.Now()-l.AcceptedAt < env.HeartbeatInterval):
+		return
+	}
+	t.failures.PutEntry(l.endpoint, failed)
+}
