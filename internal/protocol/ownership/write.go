@@ -96,14 +96,19 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 }
 
 // Coalesce rewrites adjacent adopted ranges as single records. It returns false
-// if the generation cap has kept some apart, which a later epoch may change.
+// if the generation cap or a deferral has kept some apart, which a later epoch may change.
 func (o *Ownership) Coalesce() (isComplete bool) {
 	if !o.mayWrite() {
 		return false
 	}
-	isComplete = true
+	writable := o.adopted
+	if isComplete = o.local.Counts().Deferred == 0; !isComplete {
+		// A new record would supersede a grant that a restored disk lacks, and so the proof that the disk is stale.
+		writable = o.adopted.Copy()
+		writable.AndNot(&o.local.CopySpace().Deferred.Bitmap)
+	}
 	var records ring.Records
-	for span := range o.adopted.Spans() {
+	for span := range writable.Spans() {
 		writes := o.planWrites(span)
 		isComplete = isComplete && len(writes) <= 1
 		for _, planned := range writes {

@@ -42,6 +42,10 @@ type witnessAnswer struct {
 	VoterAges map[hostid.Node]time.Duration `cbor:"4,keyasint,omitempty"`
 	// IsRingBusy means that waves may be slow. See ringActivity.
 	IsRingBusy bool `cbor:"5,keyasint,omitempty"`
+	// IsRefused means that the witness is unconfirmed, and that a running peer refuses it.
+	IsRefused bool `cbor:"6,keyasint,omitempty"`
+	// HasJustBooted means that the witness's machine has been up for under MaxSpreadDuration.
+	HasJustBooted bool `cbor:"7,keyasint,omitempty"`
 }
 
 // ConnectNetwork lets the verifier ask its witnesses, and answer as one. network must
@@ -61,7 +65,7 @@ func (v *Verifier) askWitness(index int) {
 		Targets: []hostid.Node{node}, Interval: requestInterval,
 		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
 		Send: func(_ []hostid.Node, _ bool, request any) {
-			if v.isNeighbor(node) && (!v.witnesses[index].hasAnswered || !v.hasVoterQuorum()) {
+			if v.isNeighbor(node) && (!v.witnesses[index].hasAnswered || v.witnesses[index].isRefused || !v.hasVoterQuorum()) {
 				v.network.Send(node, messaging.KindWitnessRequest, request)
 			}
 		},
@@ -78,7 +82,7 @@ func (v *Verifier) askWitness(index int) {
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		QueryID: request.QueryID, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
-		IsRingBusy: v.activity.isBusy(v.environment),
+		IsRingBusy: v.activity.isBusy(v.environment), IsRefused: v.isRefused(), HasJustBooted: v.measureUptime() < MaxSpreadDuration,
 	})
 	return nil
 }
@@ -94,14 +98,20 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 
 func (v *Verifier) recordAnswer(known *witness, answer *witnessAnswer) {
 	known.hasAnswered, known.isConfirmed = true, known.isConfirmed || answer.IsConfirmed
+	known.isRefused = answer.IsRefused
 	v.hasBusyWitness = v.hasBusyWitness || answer.IsRingBusy
+	v.hasRunningWitness = v.hasRunningWitness || !answer.HasJustBooted
+	v.mergeVoterAges(answer)
+	v.updatePhase()
+}
+
+func (v *Verifier) mergeVoterAges(answer *witnessAnswer) {
 	for voter, age := range answer.VoterAges {
 		reachedAt := v.environment.Now() - min(max(age, 0), maxVoterAge)
 		if previous, found := v.voterReachedAt[voter]; !found || reachedAt > previous {
 			v.voterReachedAt[voter] = reachedAt
 		}
 	}
-	v.updatePhase()
 }
 
 // listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended.

@@ -20,7 +20,7 @@ const EntryDeferral = env.NodeEntries + 2
 const (
 	// MaxSplitDuration is how long a host whose endpoint has changed allows for an original behind a split.
 	MaxSplitDuration = 6 * time.Hour
-	// GrantWaitDuration is how long after its confirmation such a host queues requests for grants before it gives them deferred addresses.
+	// GrantWaitDuration is how long after its confirmation such a host, or one that may lack a record, queues requests for grants before it gives them deferred addresses.
 	GrantWaitDuration = PeerTimeout
 	// recordDelay lets the records of a host that has returned follow the epoch that shows it as
 	// active. It also lets a quorum that has returned suspend the silent hosts.
@@ -44,6 +44,8 @@ type Deferral struct {
 	local       *allocator.Allocator
 	lacksQuorum func() bool
 	stored      storedDeferral
+	// spreadEnd is when the records from before the boot have arrived from every active member.
+	spreadEnd   time.Duration
 	quorumTask  *env.Task
 	blockerTask *env.Task
 	cloneTask   *env.Task
@@ -92,7 +94,7 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	}
 	blockers, spans := newest.ListLinkedSuspended(self), d.stored.Spans
 	// An earlier deferral keeps its addresses unless a host is known to be silent, so that their replacements still come first.
-	if len(spans) == 0 || len(blockers) > 0 || confirmation.HasNewEndpoint {
+	if len(spans) == 0 || len(blockers) > 0 || confirmation.HasNewEndpoint || confirmation.MayLackRecord {
 		// The host adopts the other ranges of its identity only after the confirmation.
 		owned := d.local.CopySpace().Owned
 		for _, record := range d.state.Ring().ListOwnedRanges(self) {
@@ -100,8 +102,8 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 		}
 		spans = slices.Collect(owned.Spans())
 	}
-	if newest.HasState(self, epoch.Active) && confirmation.LacksVoterQuorum {
-		// No known round has noticed the downtime, so the table does not show which members are silent.
+	if newest.HasState(self, epoch.Active) && (confirmation.LacksVoterQuorum || confirmation.MayLackRecord) {
+		// No known round has noticed the downtime, so the table does not show which members are silent or late.
 		own := newest.GetInterval(newest.FindMember(self))
 		for _, member := range newest.Members {
 			if member.ID != self && member.State != epoch.Fenced && newest.GetInterval(member).Overlaps(own) {
@@ -119,8 +121,11 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	slices.SortFunc(blockers, hostid.ID.Compare)
 	d.stored = storedDeferral{spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint}
 	d.saveDeferral()
+	if confirmation.MayLackRecord {
+		d.spreadEnd = d.environment.Now() + MaxSpreadDuration
+	}
 	d.applyDeferral()
-	if confirmation.HasNewEndpoint || d.grantTask.IsScheduled() {
+	if confirmation.HasNewEndpoint || confirmation.MayLackRecord || d.grantTask.IsScheduled() {
 		d.awaitGrants()
 	}
 }
@@ -145,7 +150,7 @@ func (d *Deferral) checkBlockers() {
 	case d.lacksQuorum():
 		d.quorumTask.ScheduleWithin(recordDelay)
 	default:
-		d.blockerTask.Reschedule(recordDelay)
+		d.blockerTask.Reschedule(max(recordDelay, d.spreadEnd-d.environment.Now()))
 	}
 }
 

@@ -1,11 +1,13 @@
 package verification_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
@@ -37,23 +39,70 @@ func restoreDuringLateWaves(t *testing.T, seed uint64, lateDuration time.Duratio
 }
 
 func TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate(t *testing.T) {
-	for name, testCase := range map[string]struct{ lateDuration, timeout time.Duration }{
-		"a witness reports a busy ring":      {0, verification.SpreadTimeout},
-		"every witness reports an idle ring": {lateWaveDelay - 2*time.Second, verification.WitnessTimeout},
+	for name, lateDuration := range map[string]time.Duration{
+		"a witness reports a busy ring":      0,
+		"every witness reports an idle ring": lateWaveDelay - 2*time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var violation error
-			// With some seeds, the recipient is a witness.
-			for seed := uint64(0); seed < 8 && violation == nil; seed++ {
-				cluster, donor, recipient := restoreDuringLateWaves(t, seed, testCase.lateDuration, true)
-				if cluster.RunFor(testCase.timeout + 100*time.Millisecond); donor.Successor == nil && donor.Node.CheckConfirmed() == nil {
-					violation = findDuplicate(t, donor, recipient, 1)
-				}
+			for seed := range uint64(8) {
+				cluster, donor, recipient := restoreDuringLateWaves(t, seed, lateDuration, true)
+				require.NoError(t, findDuplicateUntilStale(cluster, donor, recipient), "seed %d", seed)
 			}
-			knownbug.ExpectFailure(t, "N462", violation, "has allocated offset")
 		})
 	}
+}
+
+// findDuplicateUntilStale starts a container on host every second, from the moment that it serves.
+func findDuplicateUntilStale(cluster *simulator.Cluster, host, other *simulator.Host) error {
+	cluster.RunUntil(time.Minute, func() bool { return host.IsServing() || host.Successor != nil })
+	for deadline := cluster.Now() + time.Minute; host.Successor == nil && cluster.Now() < deadline; cluster.RunFor(time.Second) {
+		call := host.AllocateNext().Wait()
+		if _, isHeld := other.Node.Allocator.LookupOffset(call.Result); isHeld && call.Err == nil {
+			return fmt.Errorf("%s has allocated offset %d, which %s holds", host, call.Result, other)
+		}
+	}
+	return nil
+}
+
+// restoreBesideASlowRecipient restores a donor without its last grant, of which only the recipient knows. No
+// ring has changed for a minute, and the recipient's packets take so long that no dial reaches it.
+func restoreBesideASlowRecipient(t *testing.T, seed uint64, hostCount int) (cluster *simulator.Cluster, donor, recipient *simulator.Host, granted block.Offset) {
+	cluster, _ = simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", HasFastBoot: true}, hostCount)
+	cluster.RunFor(time.Minute)
+	donor, recipient = cluster.Hosts[1], cluster.Hosts[4]
+	others := cluster.FilterHosts(func(host *simulator.Host) bool { return host != donor && host != recipient })
+	cluster.Partition([]*simulator.Host{donor, recipient}, others)
+	image, granted := donor.Disk.CopyImage(), donor.Node.Allocator.CopySpace().Ready.Minimum()
+	require.NoError(t, recipient.Claim(granted).Wait().Err)
+	donor.ExcludeFromLedger()
+	donor.CutPower()
+	recipient.Machine.ExtraDelay = 5 * time.Second
+	cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
+	cluster.AfterFunc(5*time.Second, cluster.Heal)
+	donor.RestoreDisk(image)
+	return cluster, donor, recipient, granted
+}
+
+func TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses(t *testing.T) {
+	t.Parallel()
+	for _, hostCount := range []int{6, 40} {
+		for seed := range uint64(4) {
+			cluster, donor, recipient, _ := restoreBesideASlowRecipient(t, seed, hostCount)
+			require.NoError(t, findDuplicateUntilStale(cluster, donor, recipient), "%d hosts, seed %d", hostCount, seed)
+		}
+	}
+}
+
+// A recipient that no packet reaches equals a dead one, and a static request has no other address to take.
+func TestImageThatLacksATransferRefusesAClaimOfItsAddress(t *testing.T) {
+	t.Parallel()
+	cluster, donor, _, granted := restoreBesideASlowRecipient(t, 0, 6)
+	var violation error
+	if cluster.RunUntil(verification.PeerTimeout, donor.IsServing) && donor.Claim(granted).Wait().Err == nil {
+		violation = fmt.Errorf("%s has allocated offset %d, which its recipient holds", donor, granted)
+	}
+	knownbug.ExpectFailure(t, "K4", violation, "has allocated offset")
 }
 
 func TestCountOfATransferExposesAnImageWhileWavesAreLate(t *testing.T) {

@@ -52,6 +52,14 @@ func (v *Verifier) findLivePeer(start time.Duration, states []messaging.LivePeer
 	return messaging.LivePeer{}, false
 }
 
+func (v *Verifier) isRefused() bool {
+	if v.progress.Phase == Confirmed {
+		return false
+	}
+	_, found := v.findLivePeer(v.startedAt, []messaging.LivePeerState{messaging.PeerRefusing})
+	return found
+}
+
 // hasElapsed is isDue for a time of clock.
 func (v *Verifier) hasElapsed(deadline time.Duration) bool { return v.isDue(deadline - v.clock.Now()) }
 

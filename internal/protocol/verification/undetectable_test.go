@@ -148,10 +148,10 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	hosts[0].CutPower()
 	cluster.ReplaceCuts(func() { cluster.Isolate(hosts[:2]...) })
 	hosts[0].RestoreOldDisk(image)
-	cluster.RunFor(verification.PeerTimeout)
-	require.Error(t, hosts[0].AllocateNext().Wait().Err)
-	cluster.RunFor(verification.RelayTimeout - verification.PeerTimeout)
-	knownbug.ExpectFailure(t, "K3", findDuplicate(t, hosts[0], hosts[2], 1), "has allocated offset")
+	requireUnconfirmedFor(t, cluster, hosts[0], 5*time.Minute)
+	require.ErrorContains(t, hosts[0].AllocateNext().Wait().Err, "peers may be outdated")
+	cluster.Heal()
+	requireStaleBeforeServing(t, cluster, hosts[0])
 }
 
 func TestForgottenExportCausesNoDuplicateAfterABootOfOneSecond(t *testing.T) {

@@ -32,6 +32,8 @@ const (
 	RelayTimeout = 10 * time.Second
 	// SpreadTimeout is the time in which the waves of a busy ring bring a record to every host.
 	SpreadTimeout = 5 * time.Second
+	// MaxSpreadDuration is the time within which the fleet promises to converge. Waves can take far longer than SpreadTimeout.
+	MaxSpreadDuration = 30 * time.Second
 	// clockCheckInterval is how soon an unconfirmed host notices a step of its clock.
 	clockCheckInterval = 250 * time.Millisecond
 )
@@ -125,8 +127,11 @@ type Verifier struct {
 	// activity is that of the local ring. hasBusyWitness means that a witness has reported its own as busy.
 	activity       ringActivity
 	hasBusyWitness bool
-	// voterReachedAt holds when each voter had a replica that the local one includes.
-	voterReachedAt map[hostid.Node]time.Duration
+	// hasRunningWitness means that a witness has not booted together with this host.
+	hasRunningWitness bool
+	// voterReachedAt holds when each voter, or other target of askMajority, had a replica that the local one includes.
+	voterReachedAt  map[hostid.Node]time.Duration
+	majorityQueryID uint64
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
 	// formerEndpoint is the first value of previousEndpoint.
@@ -208,6 +213,8 @@ type Confirmation struct {
 	HasNewEndpoint bool
 	// LacksVoterQuorum means that the other voters that the host has heard from are no quorum, so they cannot have suspended it.
 	LacksVoterQuorum bool
+	// MayLackRecord means that the record of the last transfer before the boot may still be on its way to the witnesses.
+	MayLackRecord bool
 	// Witnesses lists the hosts that have answered, and so hold no grant that the disk lacks.
 	Witnesses []hostid.Node
 }
@@ -219,6 +226,7 @@ func (v *Verifier) DescribeConfirmation() Confirmation {
 	}
 	hasNewEndpoint := v.formerEndpoint != "" && (v.isAlias == nil || !v.isAlias(v.formerEndpoint))
 	confirmation := Confirmation{HasNewEndpoint: hasNewEndpoint, LacksVoterQuorum: !v.hasQuorumWithout(v.self.Node)}
+	confirmation.MayLackRecord = v.hasRunningWitness && v.measureUptime() < MaxSpreadDuration
 	for _, known := range v.witnesses {
 		if known.hasAnswered {
 			confirmation.Witnesses = append(confirmation.Witnesses, known.node)
@@ -250,6 +258,8 @@ func (v *Verifier) ExplainPhase() string {
 	case v.progress.Phase == Blocked && v.progress.IsRecent:
 		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because a peer at %s accepts connections but has not answered",
 			cmp.Or(livePeer.Endpoint, "an unknown endpoint"))
+	case v.majorityQueryID != 0 && len(v.overlay.Neighbors()) > 0 && !v.hasMajority():
+		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it was down for over %s, and reaches no majority of its site, so its peers may be outdated", MaxDowntime)
 	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
 	case v.progress.Phase == Blocked:
@@ -347,6 +357,7 @@ func (v *Verifier) setPhase(next Phase) {
 		v.progress.Phase = next
 		if next == Confirmed {
 			v.progress.LatestBootMilliseconds = 0
+			v.queries.Cancel(v.majorityQueryID)
 			for _, known := range v.witnesses {
 				v.queries.Cancel(known.queryID)
 			}

@@ -18,7 +18,9 @@ type witness struct {
 	comparedAt  time.Duration
 	// hasAnswered means that its answer has shown no higher change count than the host's.
 	hasAnswered bool
-	queryID     uint64
+	// isRefused is that of its latest answer.
+	isRefused bool
+	queryID   uint64
 }
 
 func (v *Verifier) isNeighbor(node hostid.Node) bool {
@@ -121,14 +123,17 @@ func hasEveryNode(witnesses []witness, sites map[hostid.Node]string) bool {
 
 func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 	confirmed := slices.DeleteFunc(slices.Clone(witnesses), func(known witness) bool { return !known.isConfirmed })
-	return len(confirmed) >= witnessCount || (len(confirmed) > 0 && v.hasTimedOut(confirmed[0].comparedAt, WitnessTimeout, awaitedBesideRunningHost))
+	if len(confirmed) == 0 || !v.hasCurrentWitnesses() {
+		return false
+	}
+	return len(confirmed) >= witnessCount || v.hasTimedOut(confirmed[0].comparedAt, WitnessTimeout, awaitedBesideRunningHost)
 }
 
 // hasEverySite lets hosts that have rebooted together confirm each other, if most voters are among them. WitnessTimeout gives the
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
 // A seed that is no member may belong to a site that their disks lack. A running host that had a link gets time for another.
 func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
-	if !v.hasVoterQuorum() {
+	if !v.hasVoterQuorum() || slices.ContainsFunc(witnesses, func(known witness) bool { return known.isRefused && v.isNeighbor(known.node) }) {
 		return false
 	}
 	timeout := WitnessTimeout

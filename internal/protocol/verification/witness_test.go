@@ -96,7 +96,7 @@ const unconfirmed time.Duration = -1
 
 // measureConfirmation returns the time at which the phase becomes Confirmed.
 func (o *mockOverlay) measureConfirmation(seeds ...string) time.Duration {
-	o.Start(messaging.Peer{Node: 1, Site: "a"}, seeds, Progress{Phase: Pending})
+	o.Start(messaging.Peer{Node: 1, Site: "a"}, seeds, Progress{Phase: Pending, IsRecent: true})
 	for o.scheduler.RunNext(time.Hour) {
 		if o.Progress().Phase == Confirmed {
 			return o.scheduler.Now()

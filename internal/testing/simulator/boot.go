@@ -23,11 +23,13 @@ func (c *Cluster) getWallTime() time.Time { return time.Unix(1_000_000_000, 0).A
 
 func (h *Host) loadProgress() verification.Progress {
 	if h.boot.progress != nil {
-		return *h.boot.progress
+		progress := *h.boot.progress
+		_, progress.Uptime = h.readClocks()
+		return progress
 	}
 	h.boot.bootedAt = h.cluster.Now()
 	if !h.cluster.Options.HasFastBoot {
-		h.boot.bootedAt -= verification.RelayTimeout
+		h.boot.bootedAt -= verification.MaxSpreadDuration
 	}
 	now, uptime := h.readClocks()
 	return verification.BeginBoot(now, h.boot.lastAlive, h.boot.lastEndpoint, uptime)

@@ -1,0 +1,107 @@
+package verification
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
+	"ringlet/internal/protocol/query"
+)
+
+// A running witness may have been cut off since an old disk was imaged, and an idle host cannot tell.
+// So after a long downtime the host also needs the answers of a majority, which it asks itself.
+
+const (
+	// maxSampleSize limits the members that stand for a site whose voters are silent.
+	maxSampleSize = 2 * epoch.MaxVoterCount
+	// maxAttemptPeriod limits the number of requestIntervals between two attempts.
+	maxAttemptPeriod = 8
+)
+
+// hasCurrentWitnesses reports whether the confirmed witnesses cannot have been cut off for over MaxDowntime.
+func (v *Verifier) hasCurrentWitnesses() bool {
+	if v.progress.IsRecent || v.hasMajority() {
+		return true
+	}
+	if v.majorityQueryID == 0 {
+		v.askMajority()
+	}
+	return false
+}
+
+// hasMajority also accepts the voters of another site, whose hosts are current although the host's own site may be lost.
+func (v *Verifier) hasMajority() bool {
+	reached := paxos.NodeSet{v.self.Node: true}
+	for node := range v.voterReachedAt {
+		reached[node] = v.hasReached(node)
+	}
+	return v.hasVoterQuorum() || slices.ContainsFunc(v.listWitnessedEpochs(), func(newest *epoch.Epoch) bool {
+		return newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)
+	})
+}
+
+func (v *Verifier) hasReached(node hostid.Node) bool {
+	reachedAt, found := v.voterReachedAt[node]
+	return found && v.environment.Now()-reachedAt < maxVoterAge
+}
+
+// listWitnessedEpochs returns the newest epochs of the host's site and of its witnesses' sites.
+func (v *Verifier) listWitnessedEpochs() []*epoch.Epoch {
+	return slices.DeleteFunc(slices.Clone(v.state.Epochs()), func(newest *epoch.Epoch) bool {
+		return newest.Site != v.self.Site && !slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.site == newest.Site })
+	})
+}
+
+// listMemberSample returns unfenced members from all parts of the table, if newest belongs to site and has several.
+func listMemberSample(newest *epoch.Epoch, site string) (sample epoch.Voters) {
+	stride := (len(newest.Members) + maxSampleSize - 1) / maxSampleSize
+	for index, member := range newest.Members {
+		if index%stride == 0 && member.State != epoch.Fenced {
+			sample = append(sample, member.ID)
+		}
+	}
+	if newest.Site != site || len(sample) < 2 {
+		return nil
+	}
+	return sample
+}
+
+// askMajority asks the voters of the host's site first, and everyone that hasMajority counts in later attempts.
+func (v *Verifier) askMajority() {
+	attemptCount := uint(0)
+	v.majorityQueryID = v.queries.Start(query.Query[witnessAnswer]{
+		Interval:     requestInterval,
+		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
+		Send: func(_ []hostid.Node, isRepeat bool, request any) {
+			if attemptCount++; bits.OnesCount(attemptCount) > 1 && attemptCount%maxAttemptPeriod != 0 {
+				return
+			}
+			for _, node := range v.listMajorityTargets(isRepeat) {
+				v.network.Send(node, messaging.KindWitnessRequest, request)
+			}
+		},
+		HandleAnswer: func(from hostid.Node, answer *witnessAnswer) (isAccepted bool, err error) {
+			v.voterReachedAt[from] = v.environment.Now()
+			v.mergeVoterAges(answer)
+			v.updatePhase()
+			return false, nil
+		},
+	})
+}
+
+func (v *Verifier) listMajorityTargets(isRepeat bool) (targets []hostid.Node) {
+	for _, newest := range v.listWitnessedEpochs() {
+		if isRepeat || newest.Site == v.self.Site {
+			targets = append(targets, newest.Voters.ListNodes()...)
+		}
+		if isRepeat {
+			targets = append(targets, listMemberSample(newest, v.self.Site).ListNodes()...)
+		}
+	}
+	slices.Sort(targets)
+	return slices.DeleteFunc(slices.Compact(targets), func(node hostid.Node) bool { return node == v.self.Node || v.hasReached(node) })
+}
