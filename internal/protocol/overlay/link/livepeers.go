@@ -10,13 +10,22 @@ import (
 	"ringlet/internal/protocol/overlay/expiring"
 )
 
-// failureRetention outlasts the delay of a redial and its handshake, so a peer that keeps failing stays listed.
-const failureRetention = 2*HandshakeTimeout + longDialTimeout
+const (
+	// failureRetention outlasts the delay of a redial and its handshake, so a peer that keeps failing stays listed.
+	failureRetention = 2*HandshakeTimeout + longDialTimeout
+	// redialGrace is how long a peer still counts as connecting after it has ended a first handshake, as it does when its pause ends.
+	redialGrace = time.Second
+)
+
+type failedPeer struct {
+	messaging.LivePeer
+	graceEnd time.Duration
+}
 
 // livePeers is the part of the Table that remembers proofs of life until the host's boot is confirmed.
 type livePeers struct {
 	// failures holds, by endpoint, the running peers whose last gossip link or dial has failed.
-	failures         expiring.Cache[string, messaging.LivePeer]
+	failures         expiring.Cache[string, failedPeer]
 	longestRoundTrip time.Duration
 }
 
@@ -24,7 +33,10 @@ type livePeers struct {
 func (t *Table) ListLivePeers() (peers []messaging.LivePeer) {
 	for _, endpoint := range slices.Compact(slices.Sorted(slices.Values(t.failures.ListKeys()))) {
 		failed, _ := t.failures.GetEntry(endpoint)
-		peers = append(peers, failed)
+		if t.Environment.Now() < failed.graceEnd {
+			failed.State = messaging.PeerConnecting
+		}
+		peers = append(peers, failed.LivePeer)
 	}
 	for _, l := range t.ListAll() {
 		switch _, hasFailed := t.failures.GetEntry(l.endpoint); {
@@ -43,10 +55,10 @@ func (t *Table) GetLongestRoundTrip() time.Duration { return t.longestRoundTrip 
 
 // recordLinkFailure runs when l has failed with cause. reply is the peer's hello, if that was the reason.
 func (t *Table) recordLinkFailure(l *Link, reply *Hello, cause error) {
-	if t.Boot.IsConfirmed() || !l.Purpose.IsGossip() {
+	if t.Boot.IsConfirmed() || !l.Purpose.IsGossip() || l.endpoint == t.Self.Endpoint {
 		return
 	}
-	failed := messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerStalled}
+	failed := failedPeer{LivePeer: messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerStalled}}
 	switch {
 	case reply != nil && (reply.Cluster != t.GetCluster() || reply.Peer.MaxVersion < t.State.Version()):
 		// A host of another cluster, or one that has been refused since before this state, knows nothing later.
@@ -59,6 +71,10 @@ func (t *Table) recordLinkFailure(l *Link, reply *Hello, cause error) {
 	// A proxy without a backend accepts a connection too, but closes it at once.
 	case !l.IsUp && (!l.IsAccepted || t.Environment.Now()-l.AcceptedAt < env.HeartbeatInterval):
 		return
+	}
+	_, hasFailed := t.failures.GetEntry(l.endpoint)
+	if now := t.Environment.Now(); !hasFailed && failed.State == messaging.PeerStalled && now < l.OpenedAt+HandshakeTimeout {
+		failed.graceEnd = now + redialGrace
 	}
 	t.failures.PutEntry(l.endpoint, failed)
 }

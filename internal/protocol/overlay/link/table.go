@@ -61,7 +61,7 @@ func NewTable(host *Host, transport env.Transport, events Events) *Table {
 		Host: host, Transport: transport, Problems: &ProblemLog{environment: host.Environment}, events: events,
 		ByID: make(map[env.LinkID]*Link), dialTimeouts: newDialTimeouts(host.Environment),
 	}
-	t.failures = expiring.NewCache[string, messaging.LivePeer](host.Environment, failureRetention)
+	t.failures = expiring.NewCache[string, failedPeer](host.Environment, failureRetention)
 	t.expiry = env.NewTask(host.Environment, t.expireLinks)
 	return t
 }
