@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
 
@@ -28,7 +29,7 @@ var (
 
 // hasTimedOut reports whether timeout has passed since start, a time of clock, and no live peer in one of the awaited states is left to answer.
 func (v *Verifier) hasTimedOut(start, timeout time.Duration, awaited []messaging.LivePeerState) bool {
-	if !v.hasElapsed(start + max(timeout, roundTripCount*v.overlay.GetLongestRoundTrip())) {
+	if !v.hasElapsed(start + v.scaleTimeout(timeout)) {
 		return false
 	}
 	_, found := v.findLivePeer(start, awaited)
@@ -42,7 +43,7 @@ func (v *Verifier) hasTimedOut(start, timeout time.Duration, awaited []messaging
 // findLivePeer returns a live peer in one of states that has not answered, for a wait that began at start.
 func (v *Verifier) findLivePeer(start time.Duration, states []messaging.LivePeerState) (peer messaging.LivePeer, found bool) {
 	for _, peer = range v.overlay.ListLivePeers() {
-		if peer.State == messaging.PeerConnecting && v.clock.Now() >= start+maxConnectDuration {
+		if peer.State == messaging.PeerConnecting && (v.clock.Now() >= start+maxConnectDuration || v.isAnswerOverdue(peer.Node)) {
 			peer.State = messaging.PeerStalled
 		}
 		if slices.Contains(states, peer.State) && !v.hasAnswered(peer.Node) {
@@ -50,6 +51,17 @@ func (v *Verifier) findLivePeer(start time.Duration, states []messaging.LivePeer
 		}
 	}
 	return messaging.LivePeer{}, false
+}
+
+// isAnswerOverdue reports whether node has sent its replica, but has ignored the requests since.
+func (v *Verifier) isAnswerOverdue(node hostid.Node) bool {
+	return slices.ContainsFunc(v.witnesses, func(known witness) bool {
+		return known.node == node && v.clock.Now() >= known.comparedAt+v.scaleTimeout(PeerTimeout)
+	})
+}
+
+func (v *Verifier) scaleTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, roundTripCount*v.overlay.GetLongestRoundTrip())
 }
 
 func (v *Verifier) isRefused() bool {

@@ -168,6 +168,7 @@ func (v *Verifier) Start(self messaging.Peer, seeds []string, progress Progress)
 	v.overlay.OnSuperseded(v.handleSuperseded)
 	v.state.Subscribe(v.handleReplicaChange)
 	if progress.Phase == Confirmed {
+		v.progress.LatestBootMilliseconds = 0
 		return
 	}
 	v.clock.MonitorStalls(PeerTimeout)
