@@ -1,4 +1,4 @@
-# N474: the refusal of an earlier order delays the last resort (open)
+# N474: the refusal of an earlier order delays the last resort
 
 **Found by.** Campaign seed 91020796, on commit fa2c53ba.
 
@@ -16,8 +16,8 @@ To confirm this, we cleared `urgentRetryAt` only at that refusal, which left the
 
 **Related bugs.** Without the fix of [N464](n464-relayed-last-resort.md), the trace is identical up to that refusal. The host then searches by itself, and the same start is refused. The donor also used a remote relay, as in [N471](n471-exports-keep-a-remote-relay.md), but the experiment passed with that relay.
 
-**Why it is open.** The release's campaigns had already run, and any change of timing needs another.
+**Fix.** `sentOrder` records whether it is a last resort. While `isLastResort` is set, only the refusal of such an order sets `urgentRetryAt`.
 
-**Next.** Record in `sentOrder` whether it is a last resort. While `isLastResort` is set, let only the refusal of such an order set `urgentRetryAt`.
+**Test.** `TestOnlyTheRefusalOfALastResortDelaysALastResort`. The expected failure replayed the seed, and the changes to the boot verification hid the bug from it. Without those changes, the seed fails before this fix and passes after it.
 
-**Test.** `TestRefusalOfAnEarlierOrderDoesNotDelayTheLastResort`, an expected failure. It replays the seed, so a change of timing can hide the bug without fixing it.
+**Cost.** At most one more order for each request that waits for 0.6 s.

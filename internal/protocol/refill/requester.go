@@ -60,6 +60,7 @@ type sentOrder struct {
 	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
 	unsettledCount, exportCount             int
 	isUrgent, isLocal, isAnswered, hasGrant bool
+	isLastResort                            bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
 	isQueued bool
 }
@@ -296,6 +297,7 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.host.Counters.Increment("refill.requests_sent")
 	r.limit.recordOrder(sized.Count)
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
+	pending.isLastResort = sized.IsLastResort
 	r.orders = append(r.orders, pending)
 	return pending
 }
@@ -423,9 +425,14 @@ func (r *requester) delayRetry(refused *sentOrder, isExhausted bool) {
 	now := r.host.Now()
 	r.refusedBy = refused.matchmaker
 	delay := r.host.AddJitter(refusalBackoff.ComputeDelay(r.failureCount-1) - refusalBackoff.Initial)
-	r.retryAt, r.urgentRetryAt = max(r.retryAt, now+4*delay), max(r.urgentRetryAt, now+min(delay, orderQueueTimeout/8))
-	if isExhausted && refused.isUrgent {
+	r.retryAt = max(r.retryAt, now+4*delay)
+	switch {
+	case r.isLastResort && !refused.isLastResort:
+		// A last resort can take addresses that the refused order could not.
+	case isExhausted && refused.isUrgent:
 		r.urgentRetryAt = now + orderQueueTimeout*3/4
+	default:
+		r.urgentRetryAt = max(r.urgentRetryAt, now+min(delay, orderQueueTimeout/8))
 	}
 	if isExhausted {
 		r.awaitEvent()
