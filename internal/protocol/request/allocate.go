@@ -59,8 +59,14 @@ type allocationCall struct {
 	hasWaited, hasScanned, hasAwaitedFormer bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
 	isReattaching bool
-	done          func(Result, error)
+	// hasEnded is set as the call leaves the rollbackTable, after which its Caller may serve another request.
+	// The mutex of that table guards it.
+	hasEnded bool
+	done     func(Result, error)
 }
+
+// mayReply reports whether the caller can still learn of an allocation from this call.
+func (c *allocationCall) mayReply() bool { return !c.hasEnded && !isDisconnected(c.Caller) }
 
 // Allocate durably assigns an address. With free space it never waits for the event loop.
 func (p *Path) Allocate(request Allocation, done func(Result, error)) {
@@ -90,7 +96,7 @@ func (c *allocationCall) assignAddress(err error) {
 	case isDisconnected(c.Caller):
 		err = ErrDisconnected
 	default:
-		err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
+		err = c.path.rollback.assignTo(c, func() (err error) {
 			request := c.buildRequest()
 			request.AwaitsFormer = !c.hasAwaitedFormer
 			allocation, err = c.path.node.Allocator.Allocate(request)
@@ -169,7 +175,7 @@ func (c *allocationCall) runUnlessAbandoned(assign refill.Assignment) (allocatio
 	if isDisconnected(c.Caller) {
 		return allocation, ErrDisconnected
 	}
-	err = c.path.rollback.runUnlessSuperseded(c.ID, c.number, func() (err error) {
+	err = c.path.rollback.assignTo(c, func() (err error) {
 		allocation, err = assign()
 		return err
 	})
@@ -206,14 +212,21 @@ func (c *allocationCall) finishCall(allocation allocator.Allocation, err error) 
 	}
 	if err == nil && c.AwaitDelivery != nil {
 		c.AwaitDelivery(func(send func() bool) {
-			if rollbackSequence := c.path.rollback.reportAllocation(c.ID, allocation, send); rollbackSequence != 0 {
+			sendReply := func() bool {
+				c.hasEnded = true
+				return send()
+			}
+			if rollbackSequence := c.path.rollback.reportAllocation(c.ID, allocation, sendReply); rollbackSequence != 0 {
 				c.path.driver.Sync(rollbackSequence, c.syncDeadline, func(error) {})
 			}
 		})
 		c.done(Result{allocation, c.hasWaited, c.delays}, nil)
 		return
 	}
-	rollbackSequence := c.path.rollback.endRequest(c.ID, allocation, err == nil)
+	rollbackSequence := c.path.rollback.reportAllocation(c.ID, allocation, func() bool {
+		c.hasEnded = true
+		return err == nil
+	})
 	switch {
 	case err == nil:
 		c.done(Result{allocation, c.hasWaited, c.delays}, nil)

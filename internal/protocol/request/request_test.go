@@ -526,3 +526,22 @@ func TestOtherNamespaceDoesNotGetTheAddressOfASandboxOfThisBoot(t *testing.T) {
 	require.NoError(t, requestFrom(allocator.Namespace{Inode: 8}), "the inode is that of an earlier boot")
 	require.NoError(t, requestFrom(allocator.Namespace{Inode: 9}), "the sandbox is not the allocation's namespace")
 }
+
+func TestAbandonedRequestDoesNotKeepItsIDFromAnotherAddress(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		f := newFixture(t)
+		isDisconnected := false
+		first := f.startAllocation(request.Allocation{ID: "web", Caller: caller(func() bool { return isDisconnected })})
+		isDisconnected = isAbandoned
+		offset := f.node.Allocator.CopySpace().Ready.Maximum()
+		second := f.startAllocation(request.Allocation{ID: "web", IsClaim: true, Offset: offset})
+		f.endAllSyncs()
+		allocation, _ := f.node.Allocator.LookupID("web")
+		if require.Equal(t, isAbandoned, allocation.Offset == offset); isAbandoned {
+			require.Equal(t, newSuccess("web"), second)
+		} else {
+			require.Equal(t, newSuccess("web"), first)
+			require.ErrorIs(t, second.Err, allocator.ErrIDInUse)
+		}
+	}
+}

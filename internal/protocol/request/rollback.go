@@ -1,6 +1,8 @@
 package request
 
 import (
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +31,8 @@ type rollbackEntry struct {
 	initialRevision uint64
 	// supersededNumber is the newest request that began before a release of the ID.
 	supersededNumber uint64
+	// recipients holds the calls that have been given the ID's allocation.
+	recipients []*allocationCall
 }
 
 func (t *rollbackTable) beginRequest(id string) (number uint64) {
@@ -61,6 +65,25 @@ func (t *rollbackTable) runUnlessSuperseded(id string, number uint64, assign fun
 		return ErrSuperseded
 	}
 	return assign()
+}
+
+// assignTo is runUnlessSuperseded for an assign that allocates. If the ID holds another address
+// that no caller has been or will be told about, it rolls that back first.
+func (t *rollbackTable) assignTo(call *allocationCall, assign func() error) error {
+	return t.runUnlessSuperseded(call.ID, call.number, func() error {
+		entry, err := t.byID[call.ID], assign()
+		if errors.Is(err, allocator.ErrIDInUse) && !slices.ContainsFunc(entry.recipients, (*allocationCall).mayReply) {
+			if current, found := t.local.LookupID(call.ID); found && current.FirstRevision > max(entry.initialRevision, entry.reportedRevision) {
+				_, _ = t.local.ReleaseIfUnchanged(call.ID, current.Revision) // The repetition reports a failure.
+				err = assign()
+			}
+		}
+		if err == nil {
+			entry.recipients = append(entry.recipients, call)
+			t.byID[call.ID] = entry
+		}
+		return err
+	})
 }
 
 // endRequest ends a request that obtained allocation, which may be zero. It returns
