@@ -9,18 +9,34 @@ import (
 	"ringlet/internal/protocol/refill"
 )
 
-type spaceSearchResult struct {
-	IsFull bool `json:"full"`
+type spaceSearchRequest struct {
+	Pool string `json:"pool"`
 }
 
-// searchForSpace waits for a free address as a request does, but allocates none.
-func (i *instance) searchForSpace(api.Empty) (spaceSearchResult, error) {
+type spaceSearchResult struct {
+	IsFull bool `json:"full"`
+	// Refusal, if not empty, says why the host may not allocate from the pool.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// searchForSpace waits for a free address of a pool as a request does, but allocates none.
+func (i *instance) searchForSpace(request spaceSearchRequest) (spaceSearchResult, error) {
+	pool, err := block.ParsePoolName(request.Pool)
+	space := i.node.Allocator.ViewPool(pool)
+	if err == nil {
+		err = space.CheckUsable()
+	}
+	if err != nil {
+		return spaceSearchResult{Refusal: err.Error()}, nil
+	} else if space.Counts().Free > 0 {
+		return spaceSearchResult{}, nil
+	}
 	deadline := i.loop.Now() + refill.RequestTimeout
 	return awaitLoop(i, api.RequestTimeout, func(done func(spaceSearchResult, error)) {
 		i.node.Enqueue(refill.Request{
-			Deadline: deadline,
+			Request: allocator.Request{Pool: pool}, Deadline: deadline,
 			Guard: func(refill.Assignment) (_ allocator.Allocation, err error) {
-				if i.node.Allocator.ViewPool(block.DefaultPool).Counts().Free == 0 {
+				if space.Counts().Free == 0 {
 					err = allocator.ErrNoSpace
 				}
 				return allocator.Allocation{}, err
@@ -30,7 +46,7 @@ func (i *instance) searchForSpace(api.Empty) (spaceSearchResult, error) {
 				if isFull {
 					i.runtimes.shortageEnd.Store(int64(i.loop.Now() + shortageLifetime))
 				}
-				done(spaceSearchResult{isFull}, nil)
+				done(spaceSearchResult{IsFull: isFull}, nil)
 			},
 		})
 	})

@@ -69,3 +69,26 @@ func TestStatusFailsWithoutSpaceOnTheSmallSideOfASplit(t *testing.T) {
 		local.addContainer(pluginCall{containerID: "last"})
 	})
 }
+
+func TestStatusJudgesThePoolOfItsNetwork(t *testing.T) {
+	t.Parallel()
+	host := startSingleHost(t, "10.32.0.0/28")
+	getStatusCode := func(setting string) int {
+		field := strings.Replace(host.formatIPAMField(), "{", "{"+setting, 1)
+		return host.callPlugin(pluginCall{command: "STATUS", version: "1.1.0", ipamField: field}).Code
+	}
+	const inPool = `"pool": "red",`
+	require.Equal(t, 50, getStatusCode(inPool), "the pool does not exist")
+	host.runRinglet("pool", "add", "red", "10.32.0.8/30")
+	host.fillBlock(13 - 4)
+	require.Equal(t, 50, getStatusCode(""))
+	require.Zero(t, getStatusCode(inPool))
+	require.Zero(t, getStatusCode(`"poolsFromAgent": true,`), "a pod can select the pool")
+
+	host.deleteContainer(pluginCall{containerID: "filler0"})
+	for index := range 4 {
+		host.runRinglet("allocate", fmt.Sprint("pooled-", index), "--pool", "red")
+	}
+	require.Equal(t, 50, getStatusCode(inPool))
+	require.Zero(t, getStatusCode(""))
+}

@@ -170,6 +170,13 @@ type PoolView struct {
 // ViewPool returns the view of the pool with name, which may be block.DefaultPool.
 func (a *Allocator) ViewPool(name string) PoolView { return PoolView{a, name} }
 
+// CheckUsable returns an error unless the plan lets this host allocate from the pool.
+func (v PoolView) CheckUsable() error {
+	v.allocator.mutex.Lock()
+	defer v.allocator.mutex.Unlock()
+	return v.allocator.checkPool(v.name)
+}
+
 // Size returns the number of the pool's addresses in the whole cluster, reserved ones included.
 func (v PoolView) Size() (size uint32) {
 	plan := v.allocator.Plan()

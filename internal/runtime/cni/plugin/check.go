@@ -1,6 +1,7 @@
 package plugin
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -73,8 +74,30 @@ func (c *invocation) checkStatus() error {
 	if message := status.GetStringBytes("storage_error"); len(message) > 0 {
 		return newError(codeNotAvailable, "%s", message)
 	}
+	pool, err := getString(c.config, c.locateSetting(poolField)...)
+	if err != nil {
+		return err
+	}
+	// The counts include every pool, which is right only if each container can select its own.
+	selectsPools := c.findSetting(agentField).GetBool() || c.findSetting(namespacePoolsField) != nil
+	if !selectsPools && (pool != "" || len(status.GetArray("pools")) > 0) {
+		return c.checkPoolStatus(cmp.Or(pool, defaultPool))
+	}
 	if status.GetInt("free_count") == 0 && (status.GetInt("neighbor_count") == 0 || c.isBlockFull()) {
 		return newError(codeNotAvailable, "neither this host nor a reachable one has a free address; run `ringlet status`")
+	}
+	return nil
+}
+
+// checkPoolStatus succeeds unless the daemon knows that an ADD for pool would fail.
+func (c *invocation) checkPoolStatus(pool string) error {
+	body := c.arena.NewObject()
+	body.Set("pool", c.encodeString(pool))
+	search, _ := c.callDaemon("POST", spool.SpaceSearchPath, body.String())
+	if refusal := search.GetStringBytes("refusal"); len(refusal) > 0 {
+		return newError(codeNotAvailable, "%s", refusal)
+	} else if search.GetBool("full") {
+		return newError(codeNotAvailable, "neither this host nor a reachable one has a free address of the pool %q; run `ringlet pool list`", pool)
 	}
 	return nil
 }
