@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -71,7 +72,7 @@ func (app *application) newPlanChangeCommand(use, description string, format fun
 			_, err = postAndPrint(command.Context(), app, api.PlanChangePath, change, func(text *printer, result api.PlanChangeResult) {
 				format(text, result.Plan)
 				printSection(text, "Containers that keep a reserved address until they release it", result.Holders, func(holder api.ReservedHolder) {
-					text.printRow("", holder.Address, holder.AllocationID, holder.Host)
+					text.printRow("", holder.Address, cmp.Or(holder.AllocationID, unallocatedHolderLabel), holder.Host)
 				})
 				printSection(text, "Hosts with IPv6 disabled, whose containers get only IPv4", result.WithoutIPv6, func(host api.Host) { text.printRow("", host, "site "+host.Site) })
 				printUncheckedHosts(text, result.Unchecked)

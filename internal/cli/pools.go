@@ -89,11 +89,14 @@ func printPools(text *printer, pools []api.Pool) {
 	}
 }
 
+// unallocatedHolderLabel replaces the ID of an address that an interface has without an allocation.
+const unallocatedHolderLabel = "(no allocation)"
+
 func printPoolChange(text *printer, result api.PoolChangeResult) {
 	printPools(text, result.Pools)
 	printSection(text, "Containers that are not in the pool, but keep an address of it until they release it", result.Holders,
 		func(holder api.ReservedHolder) {
-			text.printRow("", holder.Address, holder.AllocationID, cmp.Or(holder.Name, "-"), holder.Host)
+			text.printRow("", holder.Address, cmp.Or(holder.AllocationID, unallocatedHolderLabel), cmp.Or(holder.Name, "-"), holder.Host)
 		})
 }
 

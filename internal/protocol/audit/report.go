@@ -186,6 +186,14 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		if request.HeldPool != nil {
 			space.Held = a.local.CollectPoolAllocations(*request.HeldPool)
 		}
+		// The container of an address without an allocation belongs to no pool.
+		if request.HeldPool == nil || *request.HeldPool == block.DefaultPool {
+			for _, offset := range space.Gated.CopyIntersection(block.NewSet(request.HeldSpan)).ToArray() {
+				if _, isUsed := a.local.LookupHolder(offset); isUsed {
+					space.Held.Add(offset)
+				}
+			}
+		}
 		answer.Held, answer.Claimed = encodeSet(space.Held), encodeSet(claimed)
 	}
 	if request.NeedsPools {
@@ -206,8 +214,9 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		}
 	}
 	for held := space.Held.Iterator(); !request.HeldSpan.IsEmpty() && held.HasNext() && len(answer.Holdings) < MaxSuspectCount; {
-		if allocation, isHeld := a.local.LookupOffset(held.Next()); isHeld && request.HeldSpan.Contains(allocation.Offset) {
-			answer.Holdings = append(answer.Holdings, holding{allocation.Offset, allocation.ID, allocation.Name, false})
+		if offset := held.Next(); request.HeldSpan.Contains(offset) {
+			allocation, isHeld := a.local.LookupOffset(offset)
+			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name, !isHeld})
 		}
 	}
 	return answer

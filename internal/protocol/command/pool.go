@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,7 +32,9 @@ type poolCommand struct {
 	api.Cancellation
 	name   string
 	result api.PoolChangeResult
-	done   func(api.PoolChangeResult, error)
+	// dropped holds the ranges that the command has returned to the default pool.
+	dropped []netip.Prefix
+	done    func(api.PoolChangeResult, error)
 }
 
 // AddPool adds a CIDR to a pool, which it creates if necessary. The containers that already have an address of
@@ -80,7 +83,7 @@ func (c *poolCommand) requestStep(change block.PoolChange, needsRevision bool, n
 
 // confirmRange calls next once the owners of listed and the voters have the local plan, or else ends the command.
 // It adds the allocations that were requested from heldPool to the result.
-func (c *poolCommand) confirmRange(listed block.PoolRange, heldPool string, next func(heldCount int)) {
+func (c *poolCommand) confirmRange(listed block.PoolRange, heldPool string, next func()) {
 	span, _ := c.node.Replica.Plan().ToSpan(listed.Prefix)
 	c.Auditor.ConfirmPool(span, heldPool, func(confirmation *audit.Confirmation) {
 		if silent := &confirmation.UnconfirmedOffsets; listed.State == block.RangeActive && !silent.IsEmpty() {
@@ -97,13 +100,13 @@ func (c *poolCommand) confirmRange(listed block.PoolRange, heldPool string, next
 		}
 		c.result.HeldCount += confirmation.HeldCount
 		c.result.Holders = append(c.result.Holders, confirmation.Holders...)
-		next(confirmation.HeldCount)
+		next()
 	})
 }
 
 func (c *poolCommand) activateRange(added block.PoolRange) {
 	activation := block.PoolChange{Step: block.StepActivate, Prefix: added.Prefix, Stamp: added.Stamp}
-	c.confirmRange(added, block.DefaultPool, func(int) {
+	c.confirmRange(added, block.DefaultPool, func() {
 		c.requestStep(activation, false, func() {
 			span, _ := c.node.Replica.Plan().ToSpan(added.Prefix)
 			if added.State == block.RangeActive {
@@ -159,8 +162,8 @@ func (c *poolCommand) countOwnedByDomain(span block.Span) []int {
 	return counts
 }
 
-// RemovePool stops all allocations from a pool, and returns each of its ranges to the default pool once that has no
-// allocation of the pool. Until then, or while an owner does not answer, it fails and leaves the range draining.
+// RemovePool stops all allocations from a pool, and returns its ranges to the default pool once none has an
+// allocation of the pool. Until then, or while an owner does not answer, it fails and leaves them draining.
 func (r *Runner) RemovePool(request api.PoolRemoval, done func(api.PoolChangeResult, error)) {
 	c := &poolCommand{Runner: r, Cancellation: request.Cancellation, name: request.Name, done: done}
 	if err := block.ValidatePoolName(c.name); err != nil {
@@ -177,22 +180,29 @@ func (r *Runner) RemovePool(request api.PoolRemoval, done func(api.PoolChangeRes
 			ranges = pool.Ranges
 		}
 		c.result.WasAbsent = len(ranges) == 0
-		c.dropRanges(ranges)
+		c.confirmUnused(ranges, func() { c.dropRanges(ranges) })
 	})
+}
+
+// confirmUnused calls next only if all of ranges are confirmed and unused. A firewall admits the whole pool while it has a container.
+func (c *poolCommand) confirmUnused(ranges []block.PoolRange, next func()) {
+	if len(ranges) > 0 {
+		c.confirmRange(ranges[0], c.name, func() { c.confirmUnused(ranges[1:], next) })
+	} else if err := c.checkHolders(); err != nil {
+		c.finishCommand(err)
+	} else {
+		next()
+	}
 }
 
 func (c *poolCommand) dropRanges(ranges []block.PoolRange) {
 	if len(ranges) == 0 {
-		c.confirmLastStep(func() { c.finishCommand(c.checkHolders()) })
+		c.confirmLastStep(func() { c.finishCommand(nil) })
 		return
 	}
-	first, dropRest := ranges[0], func() { c.dropRanges(ranges[1:]) }
-	c.confirmRange(first, c.name, func(heldCount int) {
-		if heldCount > 0 {
-			dropRest()
-		} else {
-			c.requestStep(block.PoolChange{Step: block.StepDrop, Prefix: first.Prefix, Stamp: first.Stamp}, false, dropRest)
-		}
+	c.requestStep(block.PoolChange{Step: block.StepDrop, Prefix: ranges[0].Prefix, Stamp: ranges[0].Stamp}, false, func() {
+		c.dropped = append(c.dropped, ranges[0].Prefix)
+		c.dropRanges(ranges[1:])
 	})
 }
 
@@ -210,6 +220,9 @@ func (c *poolCommand) checkHolders() error {
 }
 
 func (c *poolCommand) finishCommand(err error) {
+	if err != nil && len(c.dropped) > 0 {
+		err = fmt.Errorf("any request may already get the addresses of %s, but: %w", formatList("%s", c.dropped), err)
+	}
 	c.result.Pools = view.DescribePools(c.node.Replica.Plan())
 	c.result.Holders = append([]api.ReservedHolder{}, c.result.Holders...)
 	c.done(c.result, err)

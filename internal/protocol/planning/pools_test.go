@@ -1,11 +1,13 @@
 package planning_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
@@ -128,5 +130,34 @@ func TestRepeatedAdditionFailsIfItCannotListAnOwnersContainers(t *testing.T) {
 		require.Len(t, call.Result.Holders, 1)
 		host.ReleaseAll()
 		cluster.RunFor(2 * time.Second)
+	}
+}
+
+func TestFailedRemovalKeepsEveryRangeOfAPool(t *testing.T) {
+	_, a, _ := startSites(t, 0)
+	for _, cidr := range []string{"10.32.0.8/29", poolCIDR, "10.32.0.24/30"} {
+		require.NoError(t, a[0].AddPool(poolName, cidr, "").Wait().Err)
+	}
+	require.NoError(t, a[1].ClaimFrom(poolName, poolOffset).Wait().Err)
+	require.ErrorContains(t, a[0].RemovePool(poolName).Wait().Err, "still allocated")
+	require.Len(t, a[0].Node.Replica.Plan().FindPool(poolName).Ranges, 3)
+}
+
+func TestPlanChangeNamesAContainerWithoutAnAllocation(t *testing.T) {
+	reservation := block.Change{Reserved: &block.Reservation{Prefix: netip.MustParsePrefix(poolCIDR)}}
+	for _, listHolders := range []func(*simulator.Host) []api.ReservedHolder{
+		func(operator *simulator.Host) []api.ReservedHolder {
+			return operator.ChangePlan(reservation).Wait().Result.Holders
+		},
+		func(operator *simulator.Host) []api.ReservedHolder {
+			return operator.AddPool(poolName, poolCIDR, "").Wait().Result.Holders
+		},
+	} {
+		cluster, a, b := startSites(t, 0)
+		b[2].Kernel.Configured.Add(poolOffset)
+		cluster.RunFor(2 * time.Minute)
+		holders := listHolders(a[0])
+		require.Len(t, holders, 1)
+		require.Equal(t, b[2].Config.Name, holders[0].Host.Name)
 	}
 }

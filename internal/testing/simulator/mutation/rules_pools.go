@@ -8,7 +8,7 @@ var poolPlanTests = Test{"internal/protocol/planning", "Pool"}
 var poolMutations = []Mutation{
 	removeTestedRule("pool-change-skips-owners", poolPlanTests,
 		Edit{"protocol/command/pool.go", "if silent := &confirmation.Unconf", "confirmation.UnconfirmedOffsets.Clear()\nif silent := &confirmation.Unconf"}),
-	removeRule("pool-removal-ignores-holders", Edit{"protocol/command/pool.go", "if heldCount > 0 {", "if false {"}),
+	removeRule("pool-removal-ignores-holders", Edit{"protocol/command/pool.go", "if c.result.HeldCount == 0 {", "if true {"}),
 	removeRule("claim-ignores-pool", returnEarly("core/allocator/pool.go", "checkNamedPool(request Request) error", "nil")),
 	removeTestedRule("ordinary-request-gets-pool-address", Test{"internal/core/allocator", "TestPendingRangeOfAnActivePool"},
 		Edit{"core/hold/index.go", "if len(plan.Pools) > 0 {", "if false {"}),
