@@ -40,7 +40,8 @@ type History struct {
 	// Diagnoses lists the refused and late starts that a search by name has found.
 	Diagnoses []StartDiagnosis `json:"diagnoses"`
 	// IsComplete means that the history of an address covers HistoryRequest.At, or else all the
-	// time from RecordedSince on. A search by name cannot know that, so it is then false.
+	// time from RecordedSince on, and that no earlier record is missing.
+	// A search by name cannot know that, so it is then false.
 	IsComplete    bool      `json:"complete"`
 	RecordedSince time.Time `json:"recorded_since,omitzero"`
 	// Gaps lists the times at which an unlisted container may have had the address.

@@ -58,6 +58,17 @@ func TestGrantsInTransitAreNoGaps(t *testing.T) {
 	require.Equal(t, api.AllocationHeld, history.Allocations[2].State)
 }
 
+// The donor's clock may be an hour behind, and its containers may have had the address during that hour.
+func TestTransferBetweenDistantTimesIsAGap(t *testing.T) {
+	for adoptedAt, expectedEnd := range map[Time]Time{1200: 1200, 3_600_200: 200} {
+		known := listKnownIntervals(nil, []segmentPeriod{
+			{period: period{First: newOwnership(Gained, 100, 0), End: 200, HasEnded: true, NextRecordVersion: 2}},
+			{period: period{First: newOwnership(Gained, adoptedAt, 2), End: adoptedAt}},
+		})
+		require.Equal(t, interval{100, expectedEnd}, known[0])
+	}
+}
+
 func TestLostHistoryOfAnOwnerIsAGap(t *testing.T) {
 	segments := newThreeOwners()
 	history := searchSegments(t, Filter{Offset: searchedOffset}, segments[0], segments[2])

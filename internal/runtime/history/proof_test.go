@@ -114,12 +114,13 @@ func TestBackupOverTheDirectoryHidesNoLaterEvent(t *testing.T) {
 	requireClaim(t, host, "old")
 	f.RunFor(time.Second)
 	backup := f.getMachine(host).readFiles()
-	host.AllocateMany(3)
+	between := host.Allocate("between").Wait().Result
 	f.RunFor(time.Second)
 	f.getMachine(host).writeFiles(backup)
 	requireRelease(t, host, "old")
 	offset := host.Allocate("new").Wait().Result
 	at := f.passTime(time.Second)
+	f.requireHolders(f.Hosts[1], between, at, "between")
 	f.requireHolders(f.Hosts[1], offset, at, "new")
 	f.requireHolders(f.Hosts[1], staticOffset, at)
 }
@@ -142,6 +143,7 @@ func TestHistoryOfAnotherClusterIsDeleted(t *testing.T) {
 	former := startFleet(t, simulator.Options{Seed: 1}, 1)
 	requireClaim(t, former.Hosts[0], "staging")
 	at := former.passTime(time.Minute)
+	former.stopHost(former.Hosts[0])
 	formerMachine := former.getMachine(former.Hosts[0])
 	formerFiles := formerMachine.readFiles()
 
@@ -187,6 +189,7 @@ func TestMigratedContainerIsAGap(t *testing.T) {
 	require.NoError(t, hosts[0].FinishImport().Wait().Err)
 	afterImport := f.passTime(20 * time.Second)
 	f.requireGap(hosts[1], staticOffset, beforeImport)
+	f.requireGap(hosts[1], freeOffset, beforeImport)
 	f.requireGap(hosts[1], unlistedOffset, afterImport)
 	f.requireHolders(hosts[1], freeOffset, afterImport)
 
