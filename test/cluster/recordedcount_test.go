@@ -38,7 +38,8 @@ func TestHostsThatJoinedLaterProveAnImageStale(t *testing.T) {
 	})
 }
 
-func TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator(t *testing.T) {
+// After a long downtime, the one running peer may equally have been cut off since an old image was taken.
+func TestRebootBesideARunningMinorityNeedsAnOperatorOnlyAfterALongDowntime(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 5)
 	host := f.FindHost("a2")
@@ -46,8 +47,15 @@ func TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator(t *testing.T) {
 	for _, name := range []string{"a2", "a3", "a4", "a5"} {
 		require.NoError(t, f.FindHost(name).Kill())
 	}
+	require.NoError(t, host.Reboot(f.newContext()))
+	f.waitForOutput(host, "serving", "status")
+	f.startContainers(host, 3)
+
+	require.NoError(t, host.Kill())
 	f.ageDisk(host)
 	require.NoError(t, host.Reboot(f.newContext()))
+	f.waitForOutput(host, "its peers may be outdated", "status")
+	f.runCommand(host, "confirm-state")
 	f.waitForOutput(host, "serving", "status")
 	f.startContainers(host, 3)
 	f.requireAllocationsKept(host)
