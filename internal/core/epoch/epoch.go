@@ -39,7 +39,7 @@ type Epoch struct {
 	// NeedsFollowUp means that the round added, suspended or fenced a member,
 	// changed the voters, found one rebooted or omitted an export, so that one more must run.
 	NeedsFollowUp bool `cbor:"9,keyasint,omitempty"`
-	// Refuted lists the members that answered although the coordinator held
+	// Refuted lists the members that gave a proof of life although the coordinator held
 	// evidence against them before it polled.
 	Refuted []hostid.ID `cbor:"10,keyasint,omitempty"`
 	// Recovery identifies the domain's latest recovery, if any.

@@ -20,7 +20,7 @@ const (
 	HookUnverified HookStatus = iota
 	// HookVerified means that the hook said that the machine exists after the identity was created.
 	HookVerified
-	// HookVoid means that the member answered a poll after the hook had reported it as destroyed.
+	// HookVoid means that the member gave a proof of life after the hook had reported it as destroyed.
 	HookVoid
 )
 
@@ -75,8 +75,8 @@ func (e *Epoch) recordHookAnswers(polled *Epoch, poll *PollResult) {
 		if row := polled.FindMember(member.ID); row == nil || row.MachineID != member.MachineID {
 			status = HookUnverified
 		}
-		switch {
-		case member.State == Active && poll.HookAnswers[HookAnswer{member.ID, member.MachineID, true}]:
+		switch isRunning := member.State == Active || slices.Contains(poll.Running, member.ID); {
+		case isRunning && poll.HookAnswers[HookAnswer{member.ID, member.MachineID, true}]:
 			status = HookVoid
 		case status == HookUnverified && poll.HookAnswers[HookAnswer{member.ID, member.MachineID, false}]:
 			status = HookVerified

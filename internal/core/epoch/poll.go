@@ -60,6 +60,8 @@ type PollResult struct {
 	ChangeCounts map[hostid.Node]uint64
 	// Evidence holds the hosts against which the coordinator held evidence before it polled.
 	Evidence map[hostid.ID]bool
+	// Running lists the hosts that have refuted such evidence without an answer to the poll. Evidence omits them.
+	Running []hostid.ID
 	// HookAnswers holds the answers of the fence hook that the coordinator held before it polled.
 	HookAnswers map[HookAnswer]bool
 	// MaxVoterCount, if not zero, replaces the constant of that name.

@@ -50,7 +50,7 @@ func (e *Epoch) computeTable(poll *PollResult) *Epoch {
 		if state != Active && state != member.State {
 			next.NeedsFollowUp = true
 		}
-		if state == Active && poll.Evidence[member.ID] {
+		if (state == Active && poll.Evidence[member.ID]) || slices.Contains(poll.Running, member.ID) {
 			next.Refuted = append(next.Refuted, member.ID)
 		}
 	}

@@ -114,6 +114,8 @@ const (
 	KindStorageFailure  Kind = 0x90
 	KindUnsyncedRequest Kind = 0x91
 	KindUnsyncedAnswer  Kind = 0x92
+	KindPresenceRequest Kind = 0x93
+	KindPresenceReport  Kind = 0x94
 )
 
 // deliveryClass is what the receiver of a message has before it handles that message.
@@ -146,7 +148,7 @@ var deliveryClasses = indexClasses([][]Kind{
 		KindEndpoint, KindJoiners, KindPredecessorProbe, KindChallenge, KindChallengeAnswer, KindGatewayRequest,
 		KindGatewayAnswer,
 	},
-	stateless: {KindStorageFailure, KindUnsyncedRequest, KindUnsyncedAnswer},
+	stateless: {KindStorageFailure, KindUnsyncedRequest, KindUnsyncedAnswer, KindPresenceRequest, KindPresenceReport},
 })
 
 func indexClasses(kindsByClass [][]Kind) (classes [256]deliveryClass) {

@@ -144,6 +144,8 @@ type Network interface {
 	IsUnreachable(node hostid.Node) bool
 	// ListUnreachable returns the nodes for which IsUnreachable is true, sorted.
 	ListUnreachable() []hostid.Node
+	// StartPresenceCheck returns a check that sends nothing before its first Update.
+	StartPresenceCheck() PresenceCheck
 	// IsResuming reports whether this process was paused within the last few seconds.
 	// A link that ends meanwhile says nothing about its peer.
 	IsResuming() bool

@@ -54,6 +54,8 @@ const (
 	FeatureMatchmakerHierarchy = Feature(Version5)
 	// FeatureWaves logs waves and their checkpoints, and ends version vectors. Daemons that support it exchange waves at any cluster version.
 	FeatureWaves = Feature(Version5)
+	// FeaturePresenceChecks asks the fleet for its links to a silent host before a timeout counts.
+	FeaturePresenceChecks = Feature(Version6)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

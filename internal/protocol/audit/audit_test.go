@@ -51,6 +51,10 @@ func (h *testHost) Append(env.EntryKind, []byte) uint64 { return 1 }
 
 func (*testHost) Subscribe(messaging.Observer) {}
 
+func (h *testHost) StartPresenceCheck() messaging.PresenceCheck { return h }
+
+func (*testHost) Update(messaging.PresenceRequest) map[hostid.Node]messaging.Presence { return nil }
+
 func (h *testHost) Neighbors() []messaging.Peer { return h.neighbors }
 
 func (h *testHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {

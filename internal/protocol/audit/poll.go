@@ -65,7 +65,7 @@ func (a *Auditor) startPoll(p poll) {
 	}
 	a.queries.Start(query.Query[report]{
 		Targets: slices.Sorted(maps.Keys(p.targets)), IsBroadcast: p.isBroadcast,
-		Timeout: timeout, Probe: probe, SpreadsAnswers: true, IsSufficient: p.isSufficient,
+		Timeout: timeout, Probe: probe, SpreadsAnswers: true, AwaitsPresent: true, IsSufficient: p.isSufficient,
 		BuildRequest: func(id uint64, spread time.Duration) any {
 			p.request.ID, p.request.MaxDelay = id, spread
 			return &p.request

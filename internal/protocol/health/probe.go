@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// HostTimeout is how long a host may be silent before it counts as unreachable.
+	// HostTimeout is how long an absent host may be silent before it counts as unreachable.
 	HostTimeout = 1500 * time.Millisecond
 	// QuorumTimeout is the same for a domain's voters.
 	QuorumTimeout = 2 * HostTimeout
@@ -31,7 +31,7 @@ type Probe struct {
 	// they are also asked in a way that does not depend on their disks.
 	Declared []hostid.ID
 	// IsCommand means that an operator waits for the probe. It is then flooded, which reaches
-	// its targets over any path, and each answer brings its sender's ring.
+	// its targets over any path, each answer brings its sender's ring, and it waits for every target that is not absent.
 	IsCommand bool
 	// IsSampled means that many hosts may probe at once, and that any answer suffices. Each attempt
 	// then goes only to the next few targets, and uses a relay only for those that it has failed to dial.
@@ -46,6 +46,8 @@ type Probe struct {
 	// identities holds the identity with which each host has answered.
 	identities    map[hostid.Node]hostid.ID
 	unsyncedCount int
+	// present holds the silent targets of a finished command's probe that are not absent.
+	present paxos.NodeSet
 }
 
 // livenessRequest is the body of all three kinds of request. Key 2 is that of an earlier release.
@@ -74,7 +76,13 @@ func (p *Probe) IsAlive(id hostid.ID) bool {
 	if current, hasAnswered := p.identities[id.Node]; hasAnswered {
 		return current == id
 	}
-	return p.monitor.HasFailedStorage(id.Node)
+	return p.present[id.Node] || p.monitor.HasFailedStorage(id.Node)
+}
+
+// FindAnswer returns the identity with which node has answered.
+func (p *Probe) FindAnswer(node hostid.Node) (id hostid.ID, hasAnswered bool) {
+	id, hasAnswered = p.identities[node]
+	return id, hasAnswered
 }
 
 // CountProbes returns the number of running probes.
@@ -93,7 +101,14 @@ func (m *Monitor) StartProbe(probe *Probe) {
 			isRepeat = true
 			return livenessRequest{token}
 		},
-		Done: func(result query.Result) { probe.Done(result.Answered) },
+		AwaitsPresent: probe.IsCommand,
+		Done: func(result query.Result) {
+			probe.present = result.Present
+			probe.Done(result.Answered)
+		},
+	}
+	for _, id := range probe.Declared {
+		question.Declared = append(question.Declared, id.Node)
 	}
 	if probe.IsSampled {
 		question.Send = m.createSampledSender()

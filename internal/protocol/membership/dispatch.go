@@ -67,6 +67,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if newest != nil && newest.Number > request.Header.Epoch && (request.NeedsRelay || newest.IsRecentVoter(m.self.Node)) {
 		m.countEvent("write_outdated")
 		m.network.Send(from, messaging.KindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
+		m.domains.getDomain(newest.Domain).scheduler.recordLateAdmission(request.Sender)
 	}
 	d := m.domains.findCurrentDomain(request.Header)
 	if d == nil {

@@ -132,7 +132,7 @@ func (l *leaver) canLeave() bool {
 func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 	l.identity.isLeaving = true
 	l.domains.restartNotices()
-	l.waitList.waitUntil(leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
+	l.waitList.waitForRounds(l.listVotingEpochs(), leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
 		switch voting := l.listVotingEpochs(); {
 		case !l.isRunning() || l.identity.getAdmittedID().IsZero():
 			l.refuseLeave(errors.New("its identity ended during the leave; repeat the command"), done)
@@ -165,7 +165,7 @@ func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 func (l *leaver) publishLeave(done func(error)) {
 	l.domains.restartNotices()
 	isRecorded := func() bool { return l.hasEnded(l.identity.ID) && l.canLeave() }
-	l.waitList.waitUntil(leaveTimeout, isRecorded, func(isRecorded bool) {
+	l.waitList.waitForRounds([]*epoch.Epoch{l.replica.Epoch(l.identity.ID.Domain)}, leaveTimeout, isRecorded, func(isRecorded bool) {
 		if isRecorded {
 			done(nil)
 			return

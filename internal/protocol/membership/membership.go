@@ -110,7 +110,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, delta *epoch.Delta) {
 	}
 	m.domains.scheduleRounds(m.replica.Epoch(id), delta)
 	m.unreachable.pruneSuspects()
-	m.waitList.scheduleWaiters()
+	m.waitList.recordEpoch(id)
 }
 
 func (m *Membership) handleConnected(peer messaging.Peer) {

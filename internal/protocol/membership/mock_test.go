@@ -53,6 +53,10 @@ func (h *mockHost) Multicast(messaging.Scope, []hostid.Node, messaging.Kind, any
 func (h *mockHost) SetHandler(kind messaging.Kind, handler messaging.Handler) {
 	h.handlers[kind] = handler
 }
+func (h *mockHost) StartPresenceCheck() messaging.PresenceCheck { return h }
+func (h *mockHost) Update(messaging.PresenceRequest) map[hostid.Node]messaging.Presence {
+	return nil
+}
 func (h *mockHost) Subscribe(messaging.Observer)   {}
 func (h *mockHost) IsUnreachable(hostid.Node) bool { return false }
 func (h *mockHost) ListUnreachable() []hostid.Node { return nil }

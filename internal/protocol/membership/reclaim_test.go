@@ -44,7 +44,7 @@ func TestReportsNameWhatIsMissing(t *testing.T) {
 	require.Empty(t, remote.Node.Reclaimer.ListUnreachableHosts())
 }
 
-func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
+func TestReclaimRefusesALinkedHostThatMissesTheLivenessPoll(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
 	alive := sites[0][4]
 	cluster.InterceptMessage = func(message *simulator.Message) {
@@ -53,6 +53,19 @@ func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
 		}
 	}
 	report := sites[0][0].Reclaim(true, alive.ID()).Wait().Result[0]
+	require.True(t, report.IsRefused)
+	require.Contains(t, report.Explanation, "alive")
+	require.Zero(t, countEvents(cluster, "round_for_evidence"))
+}
+
+func TestHostThatMissesTheLivenessPollRefutesEvidenceInTheRound(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	alive := sites[0][4]
+	alive.Crash()
+	call := sites[0][0].Reclaim(true, alive.ID())
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return countEvents(cluster, "round_for_evidence") > 0 }))
+	alive.Start()
+	report := call.Wait().Result[0]
 	require.True(t, report.IsRefused)
 	require.Contains(t, report.Explanation, "alive")
 	require.Equal(t, 1, countEvents(cluster, "evidence_refuted"))

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"time"
+
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
 )
@@ -40,7 +42,16 @@ func (q *replyQueue) startSync() {
 	}
 	covered := q.waiting
 	q.waiting, q.isSyncing = nil, true
-	q.syncLog(q.environment.Log.GetLastSequence(), func(err error) {
+	q.syncReplies(covered, q.environment.Log.GetLastSequence(), q.environment.Now()+env.IdleTimeout)
+}
+
+// syncReplies repeats a failed sync until deadline, as a link does. The sync of a slow disk times out before it completes.
+func (q *replyQueue) syncReplies(covered []func(), sequence uint64, deadline time.Duration) {
+	q.syncLog(sequence, func(err error) {
+		if err != nil && q.environment.Now() < deadline {
+			q.environment.AfterFunc(env.StallRetryDelay, func() { q.syncReplies(covered, sequence, deadline) })
+			return
+		}
 		q.isSyncing = false
 		for _, send := range covered {
 			if err == nil && q.isRunning() {

@@ -56,6 +56,7 @@ type round struct {
 	startedAt, latency time.Duration
 	// declared asks the targets of the evidence in a way that does not depend on their disks.
 	declared *health.Probe
+	silentHosts
 }
 
 // coordinator runs the rounds of one domain that this host starts.
@@ -100,6 +101,12 @@ func (c *coordinator) startRound() {
 			r.awaitNode(voter.Node)
 		}
 	}
+	for node, expiry := range c.scheduler.lateWriters {
+		if c.environment.Now() < expiry {
+			r.awaitNode(node)
+		}
+	}
+	clear(c.scheduler.lateWriters)
 	if c.scheduler.gapVoter != 0 {
 		r.awaitNode(c.scheduler.gapVoter)
 	}
@@ -109,7 +116,7 @@ func (c *coordinator) startRound() {
 	} else {
 		c.network.Broadcast(messaging.Fleet, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot})
 	}
-	r.declared = c.health.OpenProbe(r.listDeclaredHosts())
+	r.declared = c.health.OpenProbe(r.awaitDeclaredHosts())
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -144,7 +151,7 @@ func (r *round) suspectNode(node hostid.Node) {
 
 // computeTimeout grows with the latency of the answers. Suspending the slow hosts
 // of an overloaded site would add their re-admissions to its load. Suspected hosts
-// get only a fixed time, in which a live one refutes the evidence against it.
+// get only a fixed time, after which the poll waits for those that are not absent.
 func (r *round) computeTimeout() time.Duration {
 	timeout := replyTimeout
 	if !r.awaitsOnlySuspects() {
@@ -216,6 +223,7 @@ func (r *round) repeatPoll() {
 	}
 	r.repeatRequest(targets, messaging.KindPoll, r.createDirectPoll())
 	r.declared.Repeat()
+	r.updatePresences()
 }
 
 func (r *round) createDirectPoll() poll {
@@ -235,6 +243,7 @@ func (r *round) handleTimeout() {
 	case r.proposal == nil && !r.isRepeated:
 		r.inviteVoters()
 		r.repeatPoll()
+	case r.proposal == nil && r.awaitPresentHosts():
 	case r.proposal == nil && r.hasQuorum():
 		r.finishPoll()
 	case !r.isRepeated:
@@ -256,7 +265,7 @@ func (r *round) sendProposal() {
 	r.coordinator.environment.Logger.Debug("sending a proposal", "epoch", r.polled.Number+1,
 		"answered_count", len(r.answered), "silent_count", len(r.awaited), "last_answer_ms", r.latency.Milliseconds())
 	value := r.proposer.SelectValue(func() []byte {
-		r.dropEvidenceAgainstRunningHosts()
+		r.refuteEvidence()
 		r.coordinator.scheduler.completeResult(&r.result)
 		r.exports.addToPoll(&r.result)
 		r.coordinator.addPlanToPoll(&r.result)

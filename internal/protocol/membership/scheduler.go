@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
@@ -69,6 +70,8 @@ type scheduler struct {
 	// hookAnswers maps each unrecorded answer of the fence hook to its expiry.
 	hookAnswers map[epoch.HookAnswer]time.Duration
 	slowdown    slowdown
+	// lateWriters holds the hosts whose re-admission has arrived after its epoch's end, with the time until which a poll awaits them.
+	lateWriters map[hostid.Node]time.Duration
 	// releasedCount is the closure count of the last release that this process has received.
 	releasedCount uint32
 	epochState
@@ -247,6 +250,13 @@ func (s *scheduler) recordAdmission() {
 	if !s.hasAdmission || s.backoffExpiry != 0 {
 		s.hasAdmission = true
 		s.resumeRounds()
+	}
+}
+
+// recordLateAdmission makes the next poll await id. While rounds are shorter than its round trip, none of its writes is stored.
+func (s *scheduler) recordLateAdmission(id hostid.ID) {
+	if s.isVoter() && s.getNewestEpoch().HasState(id, epoch.Suspended) {
+		s.lateWriters[id.Node] = s.environment.Now() + messaging.MaxPresenceWait
 	}
 }
 

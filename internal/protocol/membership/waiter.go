@@ -5,13 +5,22 @@ import (
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 )
+
+// maxAwaitedRoundCount rounds replace a voter: one in progress, one that removes it, and one that follows.
+const maxAwaitedRoundCount = 3
 
 // waiter is an operator command that waits for epochs or exports.
 type waiter struct {
 	isSatisfied func() bool
 	done        func(isSatisfied bool)
-	timer       env.Timer
+	timer       *env.Task
+	timeout     time.Duration
+	// Each of the next restartCount epochs of domains restarts the timer.
+	domains      []hostid.Domain
+	restartCount int
 }
 
 // waitList holds the operator commands that wait for epochs or exports.
@@ -23,9 +32,29 @@ type waitList struct {
 
 // waitUntil calls done once, in a later event, when isSatisfied is true or timeout has passed.
 func (w *waitList) waitUntil(timeout time.Duration, isSatisfied func() bool, done func(isSatisfied bool)) {
-	added := &waiter{isSatisfied: isSatisfied, done: done}
-	added.timer = w.environment.AfterFunc(timeout, func() { w.finishWaiter(added, isSatisfied()) })
+	w.waitForRounds(nil, timeout, isSatisfied, done)
+}
+
+// waitForRounds is waitUntil with a timeout for each round in the domains of epochs, because a round lasts as long as its slowest host needs.
+func (w *waitList) waitForRounds(epochs []*epoch.Epoch, timeout time.Duration, isSatisfied func() bool, done func(isSatisfied bool)) {
+	added := &waiter{isSatisfied: isSatisfied, done: done, timeout: timeout, restartCount: maxAwaitedRoundCount * len(epochs)}
+	for _, newest := range epochs {
+		added.domains = append(added.domains, newest.Domain)
+	}
+	added.timer = env.NewTask(w.environment.Loop, func() { w.finishWaiter(added, isSatisfied()) })
+	added.timer.Reschedule(timeout)
 	w.waiters = append(w.waiters, added)
+	w.scheduleWaiters()
+}
+
+// recordEpoch follows each new epoch of domain.
+func (w *waitList) recordEpoch(domain hostid.Domain) {
+	for _, pending := range w.waiters {
+		if pending.restartCount > 0 && slices.Contains(pending.domains, domain) {
+			pending.restartCount--
+			pending.timer.Reschedule(pending.timeout)
+		}
+	}
 	w.scheduleWaiters()
 }
 
@@ -36,7 +65,7 @@ func (w *waitList) scheduleWaiters() {
 	w.environment.Post(func() {
 		for _, pending := range slices.Clone(w.waiters) {
 			if pending.isSatisfied() {
-				pending.timer.Stop()
+				pending.timer.Cancel()
 				w.finishWaiter(pending, true)
 			}
 		}

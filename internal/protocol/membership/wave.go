@@ -25,6 +25,8 @@ const (
 	waveRetention = time.Minute
 	// maxBatchBytes is the size from which a batch is sent at once.
 	maxBatchBytes = 256 << 10
+	// maxRepeatCount limits the hosts, besides the voters, to which a poll is repeated at once.
+	maxRepeatCount = 16
 )
 
 // waveID identifies one wave under an epoch.
@@ -165,7 +167,6 @@ func (m *Membership) countAnswers(encoded []encodedAnswer) error {
 // selectRepeatTargets returns the silent voters, and a sample of the other silent hosts, the unsuspected ones
 // first. isComplete is false if the sample omits a host.
 func (r *round) selectRepeatTargets() (targets []hostid.Node, isComplete bool) {
-	const maxSampleCount = 16
 	voters := slices.DeleteFunc(listPolledVoters(r.polled), func(node hostid.Node) bool { return r.answered[node] })
 	var unsuspected, suspected []hostid.Node
 	silent := slices.Sorted(maps.Keys(r.awaited))
@@ -179,7 +180,7 @@ func (r *round) selectRepeatTargets() (targets []hostid.Node, isComplete bool) {
 		}
 	}
 	others := append(unsuspected, suspected...)
-	return append(voters, others[:min(len(others), maxSampleCount)]...), len(others) <= maxSampleCount
+	return append(voters, others[:min(len(others), maxRepeatCount)]...), len(others) <= maxRepeatCount
 }
 
 // listPolledVoters returns, sorted, the hosts that answer a poll of polled directly, with their rings.

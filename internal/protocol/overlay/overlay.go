@@ -1,10 +1,11 @@
 // Package overlay keeps a bounded set of links, gossips the replica over them,
 // and routes messages. It is deterministic and runs on the event loop.
 //
-//	link      the links and their handshakes; the other three import it
+//	link      the links and their handshakes; the others import it
 //	topology  which gossip links to dial
 //	gossip    replication of the ring and the epochs
 //	router    messages; it imports topology and gossip
+//	presence  whether any host has a link to a silent one
 //
 // Overlay only connects these packages (this file, events.go and resume.go) and forwards calls (api.go).
 //
@@ -28,6 +29,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/overlay/gossip"
 	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/protocol/overlay/presence"
 	"ringlet/internal/protocol/overlay/router"
 	"ringlet/internal/protocol/overlay/topology"
 )
@@ -44,6 +46,7 @@ type Overlay struct {
 	topology   *topology.Topology
 	gossip     *gossip.Replicator
 	router     *router.Router
+	presence   *presence.Service
 
 	resumeTask *env.Task
 	loadChecks LoadChecks
@@ -63,6 +66,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 	o.topology = topology.New(o.links, o.observers, o, seeds, o.isMaintenanceDeferred, o.gossip.IsBusyTreeLink)
 	o.router.SetTopology(o.topology)
 	o.handshakes = link.NewHandshaker(o.links, o, o.topology)
+	o.presence = presence.New(o.links, o.handshakes, o)
 	o.resumeTask = env.NewTask(environment, o.continueResume)
 	state.SetRecorder(o.handleChange)
 	return o
@@ -73,6 +77,9 @@ func (o *Overlay) Start(self messaging.Peer) {
 	o.Self = self
 	o.topology.StartDialing()
 }
+
+// StartPresenceCheck implements messaging.Network.
+func (o *Overlay) StartPresenceCheck() messaging.PresenceCheck { return o.presence.StartCheck() }
 
 func (o *Overlay) handleChange(change replica.Change) {
 	o.gossip.HandleChange(change)

@@ -79,8 +79,15 @@ func (e *execution[Answer]) recordContact(from hostid.Node, answer *Answer) {
 // handleProbeTimer rounds Probe.Timeout to the nearest probe.
 func (e *execution[Answer]) handleProbeTimer() {
 	cutoff := e.client.environment.Now() - e.Probe.Timeout + maxFirstInterval/2
+	var quiet []hostid.Node
 	for node := range e.pending {
-		if latest := e.contacts[node]; e.probeCount-latest.probeCount >= minAttemptCount && max(latest.at, e.newContactAt) < cutoff {
+		if !e.silent[node] && max(e.contacts[node].at, e.newContactAt) < cutoff+presenceLeadTime {
+			quiet = append(quiet, node)
+		}
+	}
+	e.checkPresences(quiet)
+	for _, node := range quiet {
+		if latest := e.contacts[node]; e.probeCount-latest.probeCount >= minAttemptCount && max(latest.at, e.newContactAt) < cutoff && !e.awaitsHost(node) {
 			e.silent[node] = true
 		}
 	}

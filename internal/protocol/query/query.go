@@ -1,5 +1,6 @@
 // Package query asks a set of hosts one question, matches their answers to it, and repeats it for
 // those that have not answered. It never interprets silence: the caller receives the silent hosts.
+// A command's query waits past its timeout for each host to which a reachable host has a link.
 package query
 
 import (
@@ -40,6 +41,11 @@ type Query[Answer any] struct {
 	// start, even without Targets. Otherwise that time follows from Timeout, and grows. If both are 0,
 	// only Client.Repeat starts another attempt.
 	Interval time.Duration
+	// AwaitsPresent postpones Timeout, by up to messaging.MaxPresenceWait, while a host without any answer is not
+	// absent. With a Probe, the same always holds for Probe.Timeout instead. It may cost a flood, so only commands set it.
+	AwaitsPresent bool
+	// Declared lists the targets that are said to be destroyed. See messaging.PresenceRequest.
+	Declared []hostid.Node
 	// SpreadsAnswers gives each attempt a spread of spreadPerHost for each awaited answer.
 	SpreadsAnswers bool
 	// BuildRequest returns the body of one attempt. Each answer must repeat id, and may
@@ -66,6 +72,8 @@ type Result struct {
 	Unanswered []hostid.Node
 	// Silent holds those of Unanswered that do not answer the Query.Probe either.
 	Silent paxos.NodeSet
+	// Present holds, with Query.AwaitsPresent, those of Unanswered that have sent nothing but are not absent.
+	Present paxos.NodeSet
 }
 
 // Client runs the queries of one message kind. It may be used only on the event loop.
@@ -86,6 +94,7 @@ type execution[Answer any] struct {
 	attemptCount          int
 	task                  *env.Task
 	probeState
+	presenceState
 }
 
 // NewClient returns a client that sends requestKind. The caller passes the answers to HandleAnswer.
@@ -138,6 +147,7 @@ func (c *Client[Answer]) HandleAnswer(id uint64, from hostid.Node, answer *Answe
 	if e == nil || e.answered[from] {
 		return nil
 	}
+	e.recordResponse(from)
 	if e.recordContact(from, answer); id&probeBit != 0 {
 		return nil
 	}
@@ -170,7 +180,10 @@ func (e *execution[Answer]) hasTimedOut() bool {
 }
 
 func (e *execution[Answer]) handleTimer() {
-	if e.hasTimedOut() {
+	if e.AwaitsPresent && e.Probe == nil && e.getRemainingTime() <= presenceLeadTime {
+		e.updatePresences()
+	}
+	if e.hasTimedOut() && !e.awaitsAnyHost() {
 		e.finishQuery()
 	} else {
 		e.sendAttempt()
@@ -213,6 +226,6 @@ func (e *execution[Answer]) finishQuery() {
 	isCanceled := e.client.running[e.id] == nil
 	e.client.Cancel(e.id)
 	if !isCanceled && e.Done != nil {
-		e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending)), Silent: e.silent})
+		e.Done(Result{Answered: e.answered, Unanswered: slices.Sorted(maps.Keys(e.pending)), Silent: e.silent, Present: e.collectPresent()})
 	}
 }

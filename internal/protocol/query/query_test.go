@@ -29,6 +29,20 @@ type fixture struct {
 	spreads  []time.Duration
 	results  []Result
 	endedAt  time.Duration
+	// linkedUntil holds when the last link to each host fails.
+	linkedUntil map[hostid.Node]time.Duration
+}
+
+func (f *fixture) StartPresenceCheck() messaging.PresenceCheck { return f }
+
+func (f *fixture) Update(request messaging.PresenceRequest) map[hostid.Node]messaging.Presence {
+	presences := map[hostid.Node]messaging.Presence{}
+	for _, node := range request.Silent {
+		if f.Now() < f.linkedUntil[node] {
+			presences[node] = messaging.Connected
+		}
+	}
+	return presences
 }
 
 func (f *fixture) Broadcast(messaging.Scope, messaging.Kind, any) {
@@ -83,6 +97,20 @@ func TestQueryRepeatsForRejectedAndSilentHosts(t *testing.T) {
 	require.Equal(t, Result{Answered: paxos.NodeSet{1: true, 9: true}, Unanswered: []hostid.Node{2, 3}}, f.awaitResult(t))
 	require.Equal(t, [][]hostid.Node{nil, {2, 3}, {2, 3}, {2, 3}}, f.attempts)
 	require.Equal(t, testTimeout, f.endedAt)
+}
+
+func TestQueryWaitsForASilentHostWhileALinkToItIsOpen(t *testing.T) {
+	for linkedUntil, expectedEnd := range map[time.Duration]time.Duration{
+		0: testTimeout, 2 * testTimeout: 2 * testTimeout, time.Hour: 3*maxFirstInterval + messaging.MaxPresenceWait,
+	} {
+		f := startCustomQuery(Query[bool]{Targets: []hostid.Node{1, 2}, AwaitsPresent: true})
+		// A rejected answer shows that no slow path delays host 2.
+		f.scheduleAnswer(t, time.Millisecond, 2, false)
+		f.linkedUntil = map[hostid.Node]time.Duration{1: linkedUntil, 2: time.Hour}
+		result := f.awaitResult(t)
+		require.Equal(t, expectedEnd, f.endedAt)
+		require.Equal(t, linkedUntil == time.Hour, result.Present[1])
+	}
 }
 
 func TestQueryEndsWithItsLastAnswer(t *testing.T) {
@@ -174,7 +202,7 @@ func TestQueryWaitsForAHostOnlyWhileItAnswersProbes(t *testing.T) {
 		for index := range test.answeredProbeCount {
 			f.AfterFunc(time.Millisecond+time.Duration(index)*maxFirstInterval, func() { require.NoError(t, f.client.HandleAnswer(f.id|probeBit, 9, nil)) })
 		}
-		require.Equal(t, Result{paxos.NodeSet{1: true}, []hostid.Node{2, 9}, test.expectedSilent}, f.awaitResult(t), name)
+		require.Equal(t, Result{paxos.NodeSet{1: true}, []hostid.Node{2, 9}, test.expectedSilent, nil}, f.awaitResult(t), name)
 		require.InDelta(t, test.expectedEnd, f.endedAt, float64(maxFirstInterval/2), name)
 	}
 }

@@ -50,6 +50,10 @@ func (h *mockHost) Broadcast(_ messaging.Scope, kind messaging.Kind, body any) {
 func (h *mockHost) Multicast(_ messaging.Scope, _ []hostid.Node, kind messaging.Kind, body any) {
 	h.Send(0, kind, body)
 }
+func (h *mockHost) Update(messaging.PresenceRequest) map[hostid.Node]messaging.Presence {
+	return nil
+}
+func (h *mockHost) StartPresenceCheck() messaging.PresenceCheck    { return h }
 func (h *mockHost) Send(_ hostid.Node, _ messaging.Kind, body any) { h.sent = append(h.sent, body) }
 func (h *mockHost) Append(env.EntryKind, []byte) uint64            { return 1 }
 func (h *mockHost) HasLeft() bool                                  { return h.hasLeft }

@@ -92,7 +92,7 @@ func (r *Recovery) storeFinishedPoll(poll *fleetPoll, answered paxos.NodeSet) {
 
 // startQuery completes question, so that it stores its answers in poll.
 func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnswer]) (id uint64) {
-	question.SpreadsAnswers = true
+	question.SpreadsAnswers, question.AwaitsPresent = true, true
 	question.BuildRequest = func(id uint64, spread time.Duration) any { return recoveryPoll{id, spread} }
 	question.HandleAnswer = func(from hostid.Node, answer *recoveryAnswer) (bool, error) {
 		poll.answers[from] = answer

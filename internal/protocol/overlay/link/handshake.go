@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/expiring"
 )
 
 const (
@@ -61,12 +62,15 @@ type Handshaker struct {
 	seeds        SeedPolicy
 	Clusters     *ClusterGuard
 	Incarnations *IncarnationGuard
+	// refused holds the hosts of this cluster whose hello has led to a refusal within HandshakeTimeout.
+	refused expiring.Cache[hostid.Node, bool]
 }
 
 // NewHandshaker registers the handlers of the incarnation challenges with network.
 func NewHandshaker(links *Table, network messaging.Network, seeds SeedPolicy) *Handshaker {
 	host := links.Host
 	h := &Handshaker{Host: host, links: links, problems: links.Problems, seeds: seeds, Clusters: &ClusterGuard{Host: host}}
+	h.refused = expiring.NewCache[hostid.Node, bool](host.Environment, HandshakeTimeout)
 	h.Incarnations = &IncarnationGuard{Host: host, links: links, network: network, acceptLink: h.acceptLink}
 	messaging.Register(network, messaging.KindChallenge, h.Incarnations.handleChallenge)
 	messaging.Register(network, messaging.KindChallengeAnswer, h.Incarnations.handleChallengeAnswer)
@@ -95,11 +99,19 @@ func (h *Handshaker) HandleHello(l *Link, remote *Hello) error {
 	if h.GetCluster() == 0 {
 		h.Clusters.recordExistingCluster(remote, h.checkCompatibility(remote))
 	}
+	continueHandshake := h.completeDial
 	if l.IsInbound {
-		return h.acceptLink(l, remote)
+		continueHandshake = h.acceptLink
 	}
-	return h.completeDial(l, remote)
+	err := continueHandshake(l, remote)
+	if err != nil && remote.Cluster == h.GetCluster() {
+		h.refused.PutEntry(remote.Peer.Node, true)
+	}
+	return err
 }
+
+// ListRefused returns, in any order, the hosts of this cluster that run but get no link, as after a missed upgrade.
+func (h *Handshaker) ListRefused() []hostid.Node { return h.refused.ListKeys() }
 
 func (h *Hello) checkFields() error {
 	fieldBytes := max(len(h.Peer.Name), len(h.Peer.Site), len(h.Peer.Endpoint), len(h.Peer.MachineID), len(h.Redirect))

@@ -181,6 +181,11 @@ func (h *idealHost) ListUnreachable() []hostid.Node {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(h.unreachable))), func(node hostid.Node) bool { return !h.IsUnreachable(node) })
 }
 
+func (h *idealHost) StartPresenceCheck() messaging.PresenceCheck { return h }
+
+// Update finds every silent host absent, because the ideal network has no slow host.
+func (h *idealHost) Update(messaging.PresenceRequest) map[hostid.Node]messaging.Presence { return nil }
+
 // Neighbors arranges the connected hosts of the site as a star.
 func (h *idealHost) Neighbors() (peers []messaging.Peer) {
 	if center := h.site.hosts[0]; center != h {
