@@ -99,9 +99,13 @@ func (t *domainTable) scheduleRounds(changed *epoch.Epoch, delta *epoch.Delta) {
 	}
 }
 
-// declareDestroyed publishes evidence against a member to its domain.
+// declareDestroyed publishes evidence against a member to its domain. The fence hook of a suspended voter may
+// report that host itself, whose notice the voters would take for a leave.
 func (t *domainTable) declareDestroyed(id hostid.ID) {
 	notices := t.getDomain(id.Domain).notices
+	if id == notices.identity.ID && notices.identity.hasIdentity() {
+		return
+	}
 	notices.declarations[id] = t.environment.Now() + DeclarationTimeout
 	notices.retry.restartWithin(0)
 }

@@ -91,6 +91,15 @@ func TestRoundFencesNoSlowHost(t *testing.T) {
 	})
 }
 
+func TestHostIgnoresAReportAboutItself(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	host, id := sites[0][3], sites[0][3].ID()
+	host.Disk.SyncLatency = 100 * time.Millisecond
+	host.RunOnLoop("declare", func() { host.Node.Membership.DeclareDestroyed(id) })
+	cluster.RunFor(time.Minute)
+	require.Equal(t, id, host.ID())
+}
+
 func TestSlowHostVoidsAMistakenReport(t *testing.T) {
 	runWithSlowHosts(t, true, func(t *testing.T, f *slowFleet) {
 		id := f.slow.ID()
