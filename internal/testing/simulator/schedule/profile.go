@@ -31,6 +31,8 @@ type profile struct {
 	// hasFaultyBootstrap means that init runs concurrently, among the faults.
 	hasFaultyBootstrap bool
 	hasSlowDisks       bool
+	// hasSlowHosts adds round trips and syncs up to the limits of the manual.
+	hasSlowHosts bool
 	// storedVersion, if not 0, is the cluster version of the logs from which the hosts start among the first faults.
 	storedVersion replica.Version
 }
@@ -85,6 +87,7 @@ func drawProfile(seed uint64) profile {
 		p.options.FoundingVersion = drawChoice(random, replica.Version5, replica.Version6, replica.Version6)
 	}
 	p.drawQuorumActions()
+	p.drawSlowHostActions()
 	return p
 }
 

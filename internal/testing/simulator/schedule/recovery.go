@@ -21,6 +21,7 @@ func (r *run) healFaults() {
 	r.Tracef("end of the faults")
 	r.isHealed, r.InterceptMessage, r.focus = true, nil, nil
 	r.Heal()
+	r.restoreLatencies()
 	for _, host := range r.Hosts {
 		host.Machine.ExtraDelay = 0
 		host.RepairDisk()
@@ -37,7 +38,9 @@ func (r *run) healFaults() {
 func (r *run) requireRecovery() {
 	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	r.requireIdleCluster()
-	if r.injectIdentityFault() {
+	if r.hasSlowHosts {
+		r.requireSlowHostSurvives()
+	} else if r.injectIdentityFault() {
 		r.requireIdleCluster()
 	}
 	for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {

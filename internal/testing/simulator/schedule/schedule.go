@@ -42,6 +42,7 @@ type run struct {
 	isHealed      bool
 	hasDepots     bool
 	images        map[*simulator.Host]disk.Image
+	latencyUndos  []func()
 	latestReclaim *simulator.Call[[]reclaim.HostReport]
 }
 
