@@ -20,7 +20,8 @@ const (
 	HookUnverified HookStatus = iota
 	// HookVerified means that the hook said that the machine exists after the identity was created.
 	HookVerified
-	// HookVoid means that the member gave a proof of life after the hook had reported it as destroyed.
+	// HookVoid means that the member gave a proof of life after the hook had reported it
+	// as destroyed, or that the hook reported it together with several such members.
 	HookVoid
 )
 
@@ -32,6 +33,8 @@ type HookAnswer struct {
 	ID          hostid.ID `cbor:"1,keyasint"`
 	MachineID   string    `cbor:"2,keyasint,omitempty"`
 	IsDestroyed bool      `cbor:"3,keyasint,omitempty"`
+	// IsDisproved means that the same run of the hook has reported several hosts that are known to run.
+	IsDisproved bool `cbor:"4,keyasint,omitempty"`
 }
 
 // HookRecord holds the HookStatus of every member. Each delta that changes it carries all
@@ -75,10 +78,13 @@ func (e *Epoch) recordHookAnswers(polled *Epoch, poll *PollResult) {
 		if row := polled.FindMember(member.ID); row == nil || row.MachineID != member.MachineID {
 			status = HookUnverified
 		}
+		hasAnswer := func(isDestroyed, isDisproved bool) bool {
+			return poll.HookAnswers[HookAnswer{member.ID, member.MachineID, isDestroyed, isDisproved}]
+		}
 		switch isRunning := member.State == Active || slices.Contains(poll.Running, member.ID); {
-		case isRunning && poll.HookAnswers[HookAnswer{member.ID, member.MachineID, true}]:
+		case isRunning && hasAnswer(true, false), hasAnswer(true, true):
 			status = HookVoid
-		case status == HookUnverified && poll.HookAnswers[HookAnswer{member.ID, member.MachineID, false}]:
+		case status == HookUnverified && hasAnswer(false, false):
 			status = HookVerified
 		}
 		hasChanged = hasChanged || status != previous.GetStatus(member.ID)

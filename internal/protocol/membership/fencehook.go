@@ -150,6 +150,7 @@ func (h *hookCaller) runFenceHook() {
 		h.task.ScheduleWithin(h.sweepAt - h.calledAt)
 		return
 	}
+	h.addControls(&query, isSweep)
 	h.isCalling = true
 	h.isRepeat = true
 	h.countEvent("fence_hook_called")
@@ -169,14 +170,18 @@ func (h *hookCaller) publishResult(query HookQuery, result HookResult) {
 	for _, id := range result.Destroyed {
 		isDestroyed[id] = true
 	}
+	var answers []epoch.HookAnswer
+	isDoubtful, isDisproved := h.judgeInventory(query, isDestroyed)
 	for _, member := range query.Unreachable {
 		isEvidence := isDestroyed[member.ID] && record.GetStatus(member.ID) == epoch.HookVerified && h.machineIDs.isIdentifiable(member)
-		if isEvidence && !h.health.HasFailedStorage(member.ID.Node) {
+		switch {
+		case isEvidence && isDisproved:
+			answers = append(answers, epoch.HookAnswer{ID: member.ID, MachineID: member.MachineID, IsDestroyed: true, IsDisproved: true})
+		case isEvidence && !isDoubtful && !h.health.HasFailedStorage(member.ID.Node):
 			h.countEvent("fence_hook_evidence")
 			h.domains.declareDestroyed(member.ID)
 		}
 	}
-	var answers []epoch.HookAnswer
 	for _, host := range slices.Concat(query.Unreachable, query.Active) {
 		if isGone, hasAnswer := isDestroyed[host.ID]; isGone || (hasAnswer && record.GetStatus(host.ID) == epoch.HookUnverified) {
 			answers = append(answers, epoch.HookAnswer{ID: host.ID, MachineID: host.MachineID, IsDestroyed: isGone})

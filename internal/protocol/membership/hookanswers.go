@@ -43,7 +43,7 @@ func (s *scheduler) pruneHookAnswers() (needsRound bool) {
 		case member.MachineID != answer.MachineID, status == epoch.HookVoid, status == epoch.HookVerified && !answer.IsDestroyed:
 			return true
 		}
-		needsRound = needsRound || !answer.IsDestroyed || member.State == epoch.Active || s.health.HasFailedStorage(member.ID.Node)
+		needsRound = needsRound || !answer.IsDestroyed || answer.IsDisproved || member.State == epoch.Active || s.health.HasFailedStorage(member.ID.Node)
 		return false
 	})
 	return needsRound

@@ -177,7 +177,7 @@ func (r *Reclaimer) ListVoidMembers() (members []*epoch.Member) {
 func (r *Reclaimer) explainIgnoredHook(newest *epoch.Epoch, member *epoch.Member) string {
 	switch status := newest.DecodeHookRecord().GetStatus(member.ID); {
 	case status == epoch.HookVoid:
-		return "it has reported this host as destroyed while the host ran"
+		return "it has reported this host as destroyed while the host ran, or together with several running hosts"
 	case r.member.GetSharedMachineIDs()[member.MachineID]:
 		return fmt.Sprintf("another host has or had its machine ID %q", member.MachineID)
 	case status == epoch.HookUnverified && r.member.HasFenceHook():
