@@ -14,8 +14,9 @@ import (
 const (
 	// minFloodDuration is the least time for a flood to cross a site, and for its reports to return.
 	minFloodDuration = 400 * time.Millisecond
-	// reportLifetime is how long the report of a witness counts that answers no further request.
-	reportLifetime = env.IdleTimeout
+	// The report of a witness that answers no further request counts for reportLifetime and two of its round trips,
+	// because that witness may be gone too. Against evidence it counts as long as a link would, in case its disk stalls.
+	reportLifetime = time.Second
 	// maxUnicastCount is the most witnesses that a check asks again one by one. It floods for more.
 	maxUnicastCount = 64
 )
@@ -36,7 +37,15 @@ type check struct {
 // receivedReport is the report of a witness for the latest request that it has answered.
 type receivedReport struct {
 	*report
-	expiry time.Duration
+	receivedAt time.Duration
+}
+
+func (r receivedReport) isCurrent(now time.Duration, opposesEvidence bool) bool {
+	lifetime := reportLifetime + 2*(r.receivedAt-r.SentAt)
+	if opposesEvidence {
+		lifetime = max(lifetime, env.IdleTimeout)
+	}
+	return now < r.receivedAt+lifetime
 }
 
 func (c *check) recordReport(from hostid.Node, answer *report) {
@@ -46,7 +55,7 @@ func (c *check) recordReport(from hostid.Node, answer *report) {
 		c.roundTrip = max(c.roundTrip, now-answer.SentAt)
 	}
 	if !hasReported || answer.SentAt >= previous.SentAt {
-		c.reports[from] = receivedReport{answer, now + reportLifetime}
+		c.reports[from] = receivedReport{answer, now}
 	}
 }
 
@@ -64,7 +73,7 @@ func (c *check) Update(selected messaging.PresenceRequest) map[hostid.Node]messa
 	hasFlooded := c.floodNewTargets(question, selected.IsOptional)
 	c.recordReport(c.Self.Node, c.buildReport(question))
 	linked, witnesses := c.collectLinked(selected)
-	unreached := c.listUnreached()
+	unreached := c.listUnreached(len(selected.Declared) > 0)
 	isComplete := len(unreached) == 0 && c.Environment.Now() >= c.floodedAt+max(minFloodDuration, 2*c.roundTrip)
 	presences := make(map[hostid.Node]messaging.Presence)
 	for _, node := range targets {
@@ -128,7 +137,7 @@ func (c *check) collectLinked(selected messaging.PresenceRequest) (linked map[ho
 	for witness, latest := range c.reports {
 		refused := slices.DeleteFunc(slices.Clone(latest.Refused), func(node hostid.Node) bool { return !isDeclared[node] })
 		for _, node := range slices.Concat(latest.Linked, refused) {
-			if _, isSilent := linked[node]; isSilent && c.Environment.Now() < latest.expiry {
+			if _, isSilent := linked[node]; isSilent && latest.isCurrent(c.Environment.Now(), isDeclared[node]) {
 				linked[node], witnesses = true, append(witnesses, witness)
 			}
 		}
@@ -138,7 +147,7 @@ func (c *check) collectLinked(selected messaging.PresenceRequest) (linked map[ho
 
 // listUnreached returns the hosts that the flood must still pass, with the witnesses that have named them. Half of
 // the neighbors suffice, because they only show that the flood has left this host, whose own disk may be slow.
-func (c *check) listUnreached() (nodes []hostid.Node) {
+func (c *check) listUnreached(hasEvidence bool) (nodes []hostid.Node) {
 	var silentNeighbors []hostid.Node
 	neighborCount := 0
 	for _, peer := range c.links.Neighbors {
@@ -153,7 +162,7 @@ func (c *check) listUnreached() (nodes []hostid.Node) {
 	}
 	for witness, latest := range c.reports {
 		for _, gateway := range latest.Gateways {
-			if c.reports[gateway].report == nil && c.Environment.Now() < latest.expiry {
+			if c.reports[gateway].report == nil && latest.isCurrent(c.Environment.Now(), hasEvidence) {
 				nodes = append(nodes, witness, gateway)
 			}
 		}

@@ -4,11 +4,25 @@ func init() { Mutations = append(Mutations, membershipMutations...) }
 
 var fenceHookTests = Test{"internal/protocol/membership", "Report.*(Installation|Void)|TestHookThatIgnores"}
 
+var slowHostTests = Test{"internal/protocol/membership", "TestRoundFencesNo|VoidsAMistakenReport|TestHostIgnoresAReport"}
+
 // membershipMutations remove the rules for failed disks, evidence, restarts and empty sites.
 var membershipMutations = []Mutation{
 	removeRule("failed-disk-is-silence",
 		returnEarly("protocol/health/probe.go", "askDeclaredHosts(request any)", ""),
 		returnEarly("protocol/health/storage.go", "announceFailure()", "")),
+	removeTestedRule("linked-host-is-absent", slowHostTests,
+		Edit{"protocol/overlay/presence/presence.go", "l.IsEstablished && ", "false && "}),
+	removeTestedRule("presence-ignores-gateways", slowHostTests,
+		returnEarly("protocol/overlay/presence/presence.go", "isOnPath(peer messaging.Peer, sites []string) bool", "false")),
+	removeTestedRule("refused-host-is-absent", slowHostTests,
+		Edit{"protocol/overlay/link/handshake.go", "h.refused.PutEntry(remote.Peer.Node, true)", ""}),
+	removeTestedRule("only-a-poll-voids-a-report", slowHostTests,
+		Edit{"protocol/membership/silenthosts.go", "r.result.Running = append(r.result.Running, id)", ""}),
+	removeTestedRule("host-declares-itself", slowHostTests,
+		Edit{"protocol/membership/domain.go", "id == notices.identity.ID && ", "false && "}),
+	removeTestedRule("hook-has-no-controls", Test{"internal/protocol/membership", "TestInventoryThatReports"},
+		Edit{"protocol/membership/fencehook.go", "h.addControls(&query, isSweep)", ""}),
 	removeRule("sealed-grant-is-adopted",
 		Edit{"protocol/ownership/rules.go", "register.Kind() != ring.Grant || sealed == nil", "true"}),
 	removeRule("seal-ignores-earlier-holders",
