@@ -32,7 +32,8 @@ func (p Presence) IsAwaited() bool { return p == Undetermined || p == Connected 
 type PresenceRequest struct {
 	// Silent lists the hosts whose answers the caller lacks.
 	Silent []hostid.Node
-	// Declared is the subset of Silent that is said to be destroyed. For these a refused handshake counts as a link.
+	// Declared is the subset of Silent that is said to be destroyed. For these every link counts,
+	// and so does a refused handshake. For the others only a gossip link does.
 	Declared []hostid.Node
 	// IsOptional limits the check to the local site if that has all of Silent, and omits a flood that would exceed the budget.
 	IsOptional bool

@@ -67,7 +67,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if newest != nil && newest.Number > request.Header.Epoch && (request.NeedsRelay || newest.IsRecentVoter(m.self.Node)) {
 		m.countEvent("write_outdated")
 		m.network.Send(from, messaging.KindWriteAcknowledgement, writeAcknowledgement{Header: createHeader(newest), Voter: m.self.Node, Sender: request.Sender.Node})
-		m.domains.getDomain(newest.Domain).scheduler.recordLateAdmission(request.Sender)
+		m.domains.getDomain(newest.Domain).scheduler.recordReadmission(request.Sender, true)
 	}
 	d := m.domains.findCurrentDomain(request.Header)
 	if d == nil {
@@ -76,6 +76,7 @@ func (m *Membership) handleWriteRequest(from hostid.Node, request *writeRequest)
 	if d.hook.isPrimary && slices.ContainsFunc(request.Writes, func(write quorumWrite) bool { return write.Admission != nil }) {
 		defer d.hook.scheduleFenceHook()
 	}
+	d.scheduler.recordReadmission(request.Sender, false)
 	d.voter.storeWrites(from, request)
 	return nil
 }

@@ -338,6 +338,7 @@ func (c *coordinator) handleAnswer(from hostid.Node, message *answer) error {
 	hadFixedTimeout := r.awaitsOnlySuspects()
 	r.recordAnswer(from, message)
 	r.latency = c.environment.Now() - r.startedAt
+	r.recordLatency(from)
 	if !hadFixedTimeout || !r.awaitsOnlySuspects() {
 		r.timeout.Reschedule(r.computeTimeout())
 	}

@@ -9,7 +9,6 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 )
@@ -70,6 +69,8 @@ type scheduler struct {
 	// hookAnswers maps each unrecorded answer of the fence hook to its expiry.
 	hookAnswers map[epoch.HookAnswer]time.Duration
 	slowdown    slowdown
+	// slowHosts holds the members that have been re-admitted or have answered late, until they answer this voter in time.
+	slowHosts paxos.NodeSet
 	// lateWriters holds the hosts whose re-admission has arrived after its epoch's end, with the time until which a poll awaits them.
 	lateWriters map[hostid.Node]time.Duration
 	// releasedCount is the closure count of the last release that this process has received.
@@ -253,13 +254,6 @@ func (s *scheduler) recordAdmission() {
 	}
 }
 
-// recordLateAdmission makes the next poll await id. While rounds are shorter than its round trip, none of its writes is stored.
-func (s *scheduler) recordLateAdmission(id hostid.ID) {
-	if s.isVoter() && s.getNewestEpoch().HasState(id, epoch.Suspended) {
-		s.lateWriters[id.Node] = s.environment.Now() + messaging.MaxPresenceWait
-	}
-}
-
 // resumeRounds ends the back-off after failed rounds.
 func (s *scheduler) resumeRounds() {
 	s.backoffExpiry = 0
@@ -296,6 +290,7 @@ func (s *scheduler) resetScheduler(delta *epoch.Delta) {
 	newest, previous := s.getNewestEpoch(), *s
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
+	maps.DeleteFunc(s.slowHosts, func(node hostid.Node, _ bool) bool { return len(newest.ListNodeMembers(node)) == 0 })
 	interval := min(joinIntervalPerMember*time.Duration(len(newest.Members)), maxJoinInterval)
 	s.epochState = epochState{hasOnlyJoins: delta.HasOnlyJoins(), nextJoinRoundAt: s.environment.Now() + interval}
 	s.nextRequestedRoundAt = s.environment.Now() + min(requestIntervalPerMember*time.Duration(len(newest.Members)), maxRequestInterval)

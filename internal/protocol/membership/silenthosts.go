@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
@@ -48,10 +49,37 @@ func (r *round) updatePresences() {
 	}
 	declared := slices.DeleteFunc(slices.Clone(r.declared.Targets), func(node hostid.Node) bool { return r.answered[node] })
 	request := messaging.PresenceRequest{Silent: declared, Declared: declared, IsOptional: len(declared) == 0}
-	if len(r.awaited) <= maxCheckedCount {
-		request.Silent = slices.Collect(maps.Keys(r.awaited))
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(r.awaited)), func(node hostid.Node) bool { return !r.mayBeSlow(node) })
+	if len(others) <= maxCheckedCount {
+		request.Silent = slices.Concat(declared, others)
 	}
 	r.presences = r.presenceCheck.Update(request)
+}
+
+// mayBeSlow is false for an active member of the coordinator's site that has never been slow. That host has probably just died, and
+// its links take seconds to fail. If it does run, its suspension is harmless, and its re-admission makes the next poll wait.
+func (r *round) mayBeSlow(node hostid.Node) bool {
+	c := r.coordinator
+	return c.scheduler.slowHosts[node] || node == c.self.Node || r.polled.Site != c.self.Site || r.polled.FindActiveMember(node) == nil || !r.hasQuorum()
+}
+
+// recordLatency runs when node has answered, and notes whether the poll had to wait for that.
+func (r *round) recordLatency(node hostid.Node) {
+	if slowHosts := r.coordinator.scheduler.slowHosts; r.latency < replyTimeout {
+		delete(slowHosts, node)
+	} else if r.presences[node] != messaging.Absent {
+		slowHosts[node] = true
+	}
+}
+
+// recordReadmission notes the proof that the suspended member id runs. isLate means that its write has arrived after the
+// end of its epoch. The next poll then awaits it, because while rounds are shorter than its round trip, no write is stored.
+func (s *scheduler) recordReadmission(id hostid.ID, isLate bool) {
+	if s.isVoter() && s.getNewestEpoch().HasState(id, epoch.Suspended) {
+		if s.slowHosts[id.Node] = true; isLate {
+			s.lateWriters[id.Node] = s.environment.Now() + messaging.MaxPresenceWait
+		}
+	}
 }
 
 // awaitPresentHosts runs when the poll has timed out, and reports whether it stays open.

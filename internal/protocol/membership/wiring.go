@@ -78,6 +78,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases
 	d.scheduler.hookAnswers = make(map[epoch.HookAnswer]time.Duration)
+	d.scheduler.slowHosts = paxos.NodeSet{}
 	d.scheduler.lateWriters = make(map[hostid.Node]time.Duration)
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)
 	d.notices.retry = m.newRetry(noticeRetryDelay, d.notices.sendNotice)

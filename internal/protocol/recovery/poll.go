@@ -58,6 +58,8 @@ type fleetPoll struct {
 	epochs   []*epoch.Epoch
 	answers  map[hostid.Node]*recoveryAnswer
 	answered paxos.NodeSet
+	// roundTrip is the longest time that an answer has taken.
+	roundTrip time.Duration
 	// known and closed are the state at finishedAt, which precedes the inventory. known holds the nodes with an answer or a row.
 	known      paxos.NodeSet
 	closed     closedState
@@ -71,7 +73,7 @@ func (r *Recovery) PollFleet(done func(api.RecoverPoll, error)) {
 		return
 	}
 	poll := &fleetPoll{closures: r.replica.Closures(), epochs: r.replica.Epochs(), answers: make(map[hostid.Node]*recoveryAnswer)}
-	id := r.startQuery(poll, query.Query[recoveryAnswer]{Targets: r.listKnownNodes(), IsBroadcast: true, Timeout: pollTimeout, Done: func(result query.Result) {
+	id := r.startQuery(poll, query.Query[recoveryAnswer]{Targets: r.listKnownNodes(), IsBroadcast: true, Timeout: pollTimeout, AwaitsPresent: true, Done: func(result query.Result) {
 		// Commands that run in lockstep would close each other's candidates in every step.
 		r.environment.AfterFunc(r.environment.DrawDelay(pollTimeout/4), func() {
 			r.storeFinishedPoll(poll, result.Answered)
@@ -92,10 +94,11 @@ func (r *Recovery) storeFinishedPoll(poll *fleetPoll, answered paxos.NodeSet) {
 
 // startQuery completes question, so that it stores its answers in poll.
 func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnswer]) (id uint64) {
-	question.SpreadsAnswers, question.AwaitsPresent = true, true
+	question.SpreadsAnswers = true
+	startedAt := r.environment.Now()
 	question.BuildRequest = func(id uint64, spread time.Duration) any { return recoveryPoll{id, spread} }
 	question.HandleAnswer = func(from hostid.Node, answer *recoveryAnswer) (bool, error) {
-		poll.answers[from] = answer
+		poll.answers[from], poll.roundTrip = answer, max(poll.roundTrip, r.environment.Now()-startedAt)
 		return true, nil
 	}
 	return r.queries.Start(question)
@@ -106,7 +109,9 @@ func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnsw
 func (r *Recovery) repeatPoll(poll *fleetPoll, done func()) {
 	targets := slices.Sorted(maps.Keys(poll.answered))
 	poll.answers = make(map[hostid.Node]*recoveryAnswer, len(targets))
-	r.startQuery(poll, query.Query[recoveryAnswer]{Targets: targets, IsBroadcast: true, Timeout: pollTimeout, Done: func(result query.Result) {
+	// A presence check would wait for the links of each host that has died since, while further hosts come and go.
+	timeout := max(pollTimeout, min(2*poll.roundTrip, messaging.MaxPresenceWait))
+	r.startQuery(poll, query.Query[recoveryAnswer]{Targets: targets, IsBroadcast: true, Timeout: timeout, Done: func(result query.Result) {
 		maps.DeleteFunc(poll.answers, func(node hostid.Node, _ *recoveryAnswer) bool { return !poll.known[node] })
 		poll.answered = result.Answered
 		done()

@@ -65,9 +65,6 @@ func (c *check) Update(selected messaging.PresenceRequest) map[hostid.Node]messa
 	if len(targets) == 0 {
 		return nil
 	}
-	if c.token == 0 {
-		c.token = c.Environment.Random.Uint64() | 1
-	}
 	c.checks.PutEntry(c.token, c)
 	question := &request{Token: c.token, SentAt: c.Environment.Now(), Targets: targets, Sites: c.listSites(targets, selected.IsOptional)}
 	hasFlooded := c.floodNewTargets(question, selected.IsOptional)
@@ -135,8 +132,8 @@ func (c *check) collectLinked(selected messaging.PresenceRequest) (linked map[ho
 		isDeclared[node] = true
 	}
 	for witness, latest := range c.reports {
-		refused := slices.DeleteFunc(slices.Clone(latest.Refused), func(node hostid.Node) bool { return !isDeclared[node] })
-		for _, node := range slices.Concat(latest.Linked, refused) {
+		contacted := slices.DeleteFunc(slices.Clone(latest.Contacted), func(node hostid.Node) bool { return !isDeclared[node] })
+		for _, node := range slices.Concat(latest.Linked, contacted) {
 			if _, isSilent := linked[node]; isSilent && latest.isCurrent(c.Environment.Now(), isDeclared[node]) {
 				linked[node], witnesses = true, append(witnesses, witness)
 			}

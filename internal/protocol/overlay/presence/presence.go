@@ -36,9 +36,10 @@ type request struct {
 type report struct {
 	Token  uint64        `cbor:"1,keyasint"`
 	SentAt time.Duration `cbor:"2,keyasint"`
-	// Linked lists the targets with an established link, and Refused those with a recently refused handshake.
-	Linked  []hostid.Node `cbor:"3,keyasint,omitempty"`
-	Refused []hostid.Node `cbor:"4,keyasint,omitempty"`
+	// Linked lists the targets with a gossip link. Contacted lists those with another link, which is idle and so takes
+	// longer to fail, or with a recently refused handshake. Those count only against evidence.
+	Linked    []hostid.Node `cbor:"3,keyasint,omitempty"`
+	Contacted []hostid.Node `cbor:"4,keyasint,omitempty"`
 	// Gateways lists the neighbors in other sites through which the flood may have to pass.
 	Gateways      []hostid.Node `cbor:"5,keyasint,omitempty"`
 	IsUnconfirmed bool          `cbor:"6,keyasint,omitempty"`
@@ -51,11 +52,13 @@ type Service struct {
 	handshakes *link.Handshaker
 	network    messaging.Network
 	checks     expiring.Cache[uint64, *check]
+	checkCount uint64
 }
 
 // New registers the service's handlers with network.
 func New(links *link.Table, handshakes *link.Handshaker, network messaging.Network) *Service {
-	s := &Service{links.Host, links, handshakes, network, expiring.NewCache[uint64, *check](links.Environment, checkLifetime)}
+	s := &Service{Host: links.Host, links: links, handshakes: handshakes, network: network}
+	s.checks = expiring.NewCache[uint64, *check](links.Environment, checkLifetime)
 	messaging.Register(network, messaging.KindPresenceRequest, s.handleRequest)
 	messaging.Register(network, messaging.KindPresenceReport, func(from hostid.Node, answer *report) error {
 		if running, found := s.checks.GetEntry(answer.Token); found {
@@ -68,7 +71,8 @@ func New(links *link.Table, handshakes *link.Handshaker, network messaging.Netwo
 
 // StartCheck implements messaging.Network.StartPresenceCheck.
 func (s *Service) StartCheck() messaging.PresenceCheck {
-	return &check{Service: s, flooded: map[hostid.Node]bool{}, reports: map[hostid.Node]receivedReport{}}
+	s.checkCount++
+	return &check{Service: s, token: s.Self.Incarnation + s.checkCount, flooded: map[hostid.Node]bool{}, reports: map[hostid.Node]receivedReport{}}
 }
 
 func (s *Service) handleRequest(from hostid.Node, question *request) error {
@@ -78,7 +82,7 @@ func (s *Service) handleRequest(from hostid.Node, question *request) error {
 	slices.Sort(question.Targets)
 	answer := s.buildReport(question)
 	_, isTarget := slices.BinarySearch(question.Targets, s.Self.Node)
-	if question.IsDirect || isTarget || s.links.FindGossipLink(from) != nil || len(answer.Linked)+len(answer.Refused)+len(answer.Gateways) > 0 {
+	if question.IsDirect || isTarget || s.links.FindGossipLink(from) != nil || len(answer.Linked)+len(answer.Contacted)+len(answer.Gateways) > 0 {
 		s.network.Send(from, messaging.KindPresenceReport, answer)
 	}
 	return nil
@@ -92,13 +96,15 @@ func (s *Service) buildReport(question *request) *report {
 		return !isTarget
 	}
 	for _, l := range s.links.ByID {
-		if l.IsEstablished && !isOther(l.Peer.Node) {
-			answer.Linked = append(answer.Linked, l.Peer.Node)
+		if l.IsEstablished && !l.Purpose.IsGossip() {
+			answer.Contacted = append(answer.Contacted, l.Peer.Node)
 		}
 	}
-	answer.Linked = sortNodes(answer.Linked)
-	answer.Refused = sortNodes(slices.DeleteFunc(s.handshakes.ListRefused(), isOther))
+	answer.Contacted = sortNodes(slices.DeleteFunc(append(answer.Contacted, s.handshakes.ListRefused()...), isOther))
 	for _, peer := range s.links.Neighbors {
+		if !isOther(peer.Node) {
+			answer.Linked = append(answer.Linked, peer.Node)
+		}
 		if s.isOnPath(peer, question.Sites) {
 			answer.Gateways = append(answer.Gateways, peer.Node)
 		}

@@ -12,7 +12,7 @@ var membershipMutations = []Mutation{
 		returnEarly("protocol/health/probe.go", "askDeclaredHosts(request any)", ""),
 		returnEarly("protocol/health/storage.go", "announceFailure()", "")),
 	removeTestedRule("linked-host-is-absent", slowHostTests,
-		Edit{"protocol/overlay/presence/presence.go", "l.IsEstablished && ", "false && "}),
+		Edit{"protocol/overlay/presence/check.go", "linked[node], witnesses = true,", "linked[node], witnesses = false,"}),
 	removeTestedRule("presence-ignores-gateways", slowHostTests,
 		returnEarly("protocol/overlay/presence/presence.go", "isOnPath(peer messaging.Peer, sites []string) bool", "false")),
 	removeTestedRule("refused-host-is-absent", slowHostTests,
