@@ -265,7 +265,7 @@ func (r *round) sendProposal() {
 	r.coordinator.environment.Logger.Debug("sending a proposal", "epoch", r.polled.Number+1,
 		"answered_count", len(r.answered), "silent_count", len(r.awaited), "last_answer_ms", r.latency.Milliseconds())
 	value := r.proposer.SelectValue(func() []byte {
-		r.refuteEvidence()
+		r.dropEvidenceAgainstRunningHosts()
 		r.coordinator.scheduler.completeResult(&r.result)
 		r.exports.addToPoll(&r.result)
 		r.coordinator.addPlanToPoll(&r.result)

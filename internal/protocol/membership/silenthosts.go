@@ -102,9 +102,9 @@ func (r *round) awaitPresentHosts() bool {
 	return true
 }
 
-// refuteEvidence takes the evidence against each silent host that is not absent out of the result. A proof of life
+// dropEvidenceAgainstRunningHosts takes the evidence against each silent host that is not absent out of the result. A proof of life
 // from after the start of the round refutes it. A host whose disk has failed gives that proof only to the round's probe.
-func (r *round) refuteEvidence() {
+func (r *round) dropEvidenceAgainstRunningHosts() {
 	for _, id := range r.declared.Declared {
 		answeredID, hasAnswered := r.declared.FindAnswer(id.Node)
 		switch presence := r.presences[id.Node]; {
