@@ -13,8 +13,8 @@
 
 **Wrong guess.** The message resembles that of [N470](n470-restarted-root-omits-a-pulled-wave.md). Neither its fix nor that of N469 is the cause: 40fa8bac, which precedes both, prints the same trace byte for byte. 9bce0b70 also stores a group without checking its domain.
 
-**Next.** Reject a group of another domain in `storeReport`, and remove the stored ones when the host's domain changes. Both are needed, because a host that only stops reporting leaves its last sum behind. A host without an identity reports domain 0, which needs a rule too. That was too much to change after the release's campaigns.
+**Fix.** `storeReport` withdraws a group of another domain, and `updateRecipients` removes the stored ones when the host's domain changes. Both are needed, because a host that only stops reporting leaves its last sum behind. A host without an identity reports domain 0, which counts as another domain, and itself keeps every group until it has joined. With only this change, the seed passed on commit f6726859, and failed without it.
 
-**Workaround.** `updateRecipients` removes a source whose link has closed, so a restart of either matchmaker should end it. We did not test that.
+**Test.** `TestMatchmakerCountsNoGroupOfAnotherDomain`. It replaces the replay of the seed, which any change of timing hid.
 
-**Test.** `TestPoolRebalancingEndsAfterAClosureSplitsASiteIntoTwoDomains`, an expected failure that replays the seed.
+**Cost.** None.

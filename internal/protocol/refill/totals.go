@@ -134,6 +134,8 @@ func (e *totalsExchange) updateRecipients(reconnected hostid.Node) {
 	for _, table := range []*sourceTable{&e.sources.hosts, &e.sources.leaves, &e.sources.foreign, &e.sources.groups, &e.sources.sites} {
 		table.sources = slices.DeleteFunc(table.sources, func(known *source) bool { return known.isReporting() && !e.isLinked(known.node) })
 	}
+	// After a closure, the matchmakers of one domain may join different ones.
+	e.sources.groups.sources = slices.DeleteFunc(e.sources.groups.sources, func(known *source) bool { return e.isOfOtherDomain(&known.inventory) })
 	e.sources.parents.sources = slices.DeleteFunc(e.sources.parents.sources, func(known *source) bool {
 		return !slices.Contains(e.parents.recipients, known.node)
 	})
@@ -149,11 +151,19 @@ func (e *totalsExchange) updateRecipients(reconnected hostid.Node) {
 	e.publishTotals()
 }
 
+// isOfOtherDomain is false while this host has no identity.
+func (e *totalsExchange) isOfOtherDomain(current *inventory) bool {
+	return !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()
+}
+
 // storeReport stores or withdraws the inventory of node.
 func (e *totalsExchange) storeReport(described scope, node hostid.Node, current inventory, needsTotals bool) {
-	isOfOtherDomain := !e.host.IsOwnDomain(current.Domain) && !e.host.Member.Self().IsZero()
+	isOfOtherDomain := e.isOfOtherDomain(&current)
 	table := &e.sources.hosts
 	switch {
+	case described == scopeGroup && isOfOtherDomain:
+		e.sources.groups.removeSource(node)
+		return
 	case described == scopeGroup:
 		table = &e.sources.groups
 	case described == scopeSite:
