@@ -17,3 +17,11 @@
 A machine that is reinstalled after over 8,192 further departures from its site is not recognized. At 50 departures an hour, all in one site, that is a week, and the report must be later still. `TestMachineIDOfAnyFormerMemberIsShared` is an expected failure. An experiment removed the bound. An epoch then had 0.9 MB after 100,000 departures, and 4.0 MB after the 438,000 of one year, which exceeds the 3 MiB of a message. Finding the shared IDs took 39 ms instead of 0.8 ms. So the bound stays. Departures that a daemon of an earlier release has coordinated are not recorded either.
 
 No record of bounded size fixes this. Some two sets of former machine IDs then have the same record, so an ID that is in only one of them is either wrongly trusted or wrongly distrusted. A Bloom filter errs only in the safe direction. But by calculation, one of 75 kB would distrust half of all new hosts after a year at 50 departures an hour, and the hook would stop reclaiming them (P11). Departures before the upgrade left no record at all. For an ID without a record, every host has the same inputs whether the report means a former installation or the silent member. P11 requires a reclaim in the second case, so it happens in the first too. An unbounded record outside the epochs would need its own replication, and was not built.
+
+A model later reviewed three more proposals, and built none:
+
+- **A report that carries the identity.** The hook's output already does. The inventory knows only the machine ID, so the hook cannot tell which identity an entry means. An inventory that stores identities has no such bug today.
+- **A report that carries the time of destruction,** and is ignored for a member that has answered since. It helps only with an inventory that knows this time, so it is an option and not a fix. The chart's reporter knows only when it saw the finalizer go, which is as late as the report.
+- **Remembering only the departures whose report is still outstanding.** A machine that leaves and is never listed stays outstanding, so that set has no bound either.
+
+The [controls](n487-controller-of-another-account.md) of each query do not help: the inventory is right about every other host.

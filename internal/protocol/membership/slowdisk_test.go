@@ -34,3 +34,32 @@ func TestSyncsOfARoundDelayNoOtherFrame(t *testing.T) {
 	}
 	require.Greater(t, cluster.Now()-startedAt, 2*syncLatency, "the answer and the acceptance each wait for a sync")
 }
+
+// The store reports a timeout for a sync of over 1.5 s, which then completes.
+func TestAnswerOutlastsASyncThatTimesOut(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	voters := listVoters(cluster, sites[0][0])
+	slow, answerCount := voters[3], 0
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.From == slow && message.Type == "answer" {
+			answerCount++
+		}
+		message.Deliver()
+	}
+	slow.HangDisk()
+	voters[0].RunOnLoop("request", voters[0].Node.Membership.RequestRound)
+	cluster.RunFor(100 * time.Millisecond)
+	polledCount := countEvents(cluster, "poll_answered")
+	// No repeated poll replaces the first.
+	previous := cluster.InterceptMessage
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "poll" {
+			previous(message)
+		}
+	}
+	cluster.RunFor(2 * time.Second)
+	slow.RepairDisk()
+	cluster.RunFor(time.Second)
+	require.Equal(t, polledCount, countEvents(cluster, "poll_answered"))
+	require.Equal(t, 1, answerCount)
+}
