@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their figur
 - [New hosts without an operator](joiners.md)
 - [Evidence belongs to an identity](evidence-identity.md)
 - [Evidence that names a live host](mistaken-evidence.md)
+- [A slow host is not a gone host](presence-checks.md)
 - [Returning the space of autoscaled nodes](retirement.md)
 - [Closing a lost domain instead of reviving it](closure.md)
 - [Committing a recovery](recovery.md)

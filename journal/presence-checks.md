@@ -34,7 +34,7 @@ Old daemons close a link on which an unknown kind of message arrives without a s
 
   After that measurement, idle links also stopped counting except against evidence.
 - **A reply's sync was tried once.** A sync of over 1.5 s times out before it completes, so the answer was dropped. It is now repeated, as a link's is. We found this by reading.
-- **The 15 s of `leave` covered all its rounds.** With both limits at once, one round takes about 8 s. Each of the first three rounds now restarts that timeout.
+- **The 15 s of `leave` covered all its rounds.** With both limits at once, one round takes about 8 s. An epoch, or a round that is still running, now restarts that timeout up to three times.
 - **A host could declare itself destroyed,** as when the hook of a suspended voter reports that voter. The voters took the notice for a leave, which skips every guard. The campaign found it.
 
 ## Cost

@@ -18,7 +18,7 @@ type waiter struct {
 	done        func(isSatisfied bool)
 	timer       *env.Task
 	timeout     time.Duration
-	// Each of the next restartCount epochs of domains restarts the timer.
+	// An epoch of domains restarts the timer, as does a round that is running when it expires, up to restartCount times.
 	domains      []hostid.Domain
 	restartCount int
 }
@@ -26,6 +26,7 @@ type waiter struct {
 // waitList holds the operator commands that wait for epochs or exports.
 type waitList struct {
 	*process
+	domains *domainTable
 
 	waiters []*waiter
 }
@@ -41,18 +42,36 @@ func (w *waitList) waitForRounds(epochs []*epoch.Epoch, timeout time.Duration, i
 	for _, newest := range epochs {
 		added.domains = append(added.domains, newest.Domain)
 	}
-	added.timer = env.NewTask(w.environment.Loop, func() { w.finishWaiter(added, isSatisfied()) })
+	added.timer = env.NewTask(w.environment.Loop, func() { w.handleTimeout(added) })
 	added.timer.Reschedule(timeout)
 	w.waiters = append(w.waiters, added)
 	w.scheduleWaiters()
 }
 
+func (w *waitList) handleTimeout(pending *waiter) {
+	hasRunningRound := func(id hostid.Domain) bool {
+		rounds := w.domains.getDomain(id).scheduler
+		return w.environment.Now() < rounds.roundExpiry && rounds.pollCount <= stalledPollCount
+	}
+	if isSatisfied := pending.isSatisfied(); isSatisfied || !slices.ContainsFunc(pending.domains, hasRunningRound) || !pending.restartTimer() {
+		w.finishWaiter(pending, isSatisfied)
+	}
+}
+
+func (w *waiter) restartTimer() (hasRestarted bool) {
+	if w.restartCount == 0 {
+		return false
+	}
+	w.restartCount--
+	w.timer.Reschedule(w.timeout)
+	return true
+}
+
 // recordEpoch follows each new epoch of domain.
 func (w *waitList) recordEpoch(domain hostid.Domain) {
 	for _, pending := range w.waiters {
-		if pending.restartCount > 0 && slices.Contains(pending.domains, domain) {
-			pending.restartCount--
-			pending.timer.Reschedule(pending.timeout)
+		if slices.Contains(pending.domains, domain) {
+			pending.restartTimer()
 		}
 	}
 	w.scheduleWaiters()

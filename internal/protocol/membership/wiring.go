@@ -44,7 +44,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.unreachable = unreachableReporter{process: p, domains: m.domains}
 	*m.founder = domainFounder{process: p, identity: m.identity, freezer: m.freezer}
 	*m.freezer = freezer{process: p}
-	*m.waitList = waitList{process: p}
+	*m.waitList = waitList{process: p, domains: m.domains}
 	*m.domains = domainTable{process: p, freezer: m.freezer}
 	*m.machineIDs = machineIDIndex{process: p}
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
