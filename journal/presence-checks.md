@@ -33,6 +33,7 @@ Old daemons close a link on which an unknown kind of message arrives without a s
   - The report of a witness that has itself gone silent lapses after 1 s and two round trips, instead of 7 s. Against evidence it keeps 7 s.
 
   After that measurement, idle links also stopped counting except against evidence.
+- **An extended poll repeated itself only to connected hosts.** It then ended 6 s after its quorum, without asking a host that had booted meanwhile. That host was a restored disk, and the round decided an export that it had forgotten. An existing scenario showed the duplicate. Each late answer now causes one more repetition.
 - **A reply's sync was tried once.** A sync of over 1.5 s times out before it completes, so the answer was dropped. It is now repeated, as a link's is. We found this by reading.
 - **The 15 s of `leave` covered all its rounds.** With both limits at once, one round takes about 8 s. An epoch, or a round that is still running, now restarts that timeout up to three times.
 - **A host could declare itself destroyed,** as when the hook of a suspended voter reports that voter. The voters took the notice for a leave, which skips every guard. The campaign found it.

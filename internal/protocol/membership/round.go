@@ -154,7 +154,9 @@ func (r *round) suspectNode(node hostid.Node) {
 // get only a fixed time, after which the poll waits for those that are not absent.
 func (r *round) computeTimeout() time.Duration {
 	timeout := replyTimeout
-	if !r.awaitsOnlySuspects() {
+	// The latency of a host that the poll has waited for says nothing about the last few.
+	isLatencyOfOneHost := r.isExtended && r.proposal == nil && len(r.awaited) <= maxRepeatCount
+	if !r.awaitsOnlySuspects() && !isLatencyOfOneHost {
 		timeout = min(max(r.coordinator.scheduler.scaleTimeout(replyTimeout), r.latency), replyTimeout<<maxSlowdownExponent)
 	}
 	if r.isRepeated {
@@ -342,6 +344,7 @@ func (c *coordinator) handleAnswer(from hostid.Node, message *answer) error {
 	if !hadFixedTimeout || !r.awaitsOnlySuspects() {
 		r.timeout.Reschedule(r.computeTimeout())
 	}
+	r.resumeExtendedPoll()
 	switch {
 	case r.proposer.IsPrepared() && r.proposer.HasValue() && !r.lacksSpareVoter():
 		c.countEvent("accepted_value_proposed")

@@ -23,6 +23,8 @@ type silentHosts struct {
 	presences     map[hostid.Node]messaging.Presence
 	// presenceDeadline is when the poll stops waiting for hosts that are not absent.
 	presenceDeadline time.Duration
+	// isExtended means that the poll has stayed open for such a host.
+	isExtended bool
 }
 
 // awaitDeclaredHosts returns, sorted, the targets of the round's evidence that have not given it themselves. It adds the hosts
@@ -72,6 +74,14 @@ func (r *round) recordLatency(node hostid.Node) {
 	}
 }
 
+// resumeExtendedPoll runs after an answer. The other silent hosts were last polled long ago, and may have returned since.
+func (r *round) resumeExtendedPoll() {
+	if r.isExtended {
+		r.isRepeated = false
+		r.timeout.Reschedule(r.computeTimeout())
+	}
+}
+
 // recordReadmission notes the proof that the suspended member id runs. isLate means that its write has arrived after the
 // end of its epoch. The next poll then awaits it, because while rounds are shorter than its round trip, no write is stored.
 func (s *scheduler) recordReadmission(id hostid.ID, isLate bool) {
@@ -96,6 +106,7 @@ func (r *round) awaitPresentHosts() bool {
 		return false
 	}
 	r.coordinator.countEvent("poll_extended")
+	r.isExtended = true
 	slices.Sort(connected)
 	r.coordinator.health.SendAttempt(connected[:min(len(connected), maxRepeatCount)], false, messaging.KindPoll, r.createDirectPoll())
 	r.timeout.Reschedule(replyTimeout)
