@@ -13,7 +13,7 @@ A model that tested commit 6a547762 found fourteen bugs in the [history](address
 | A new entry kind | Rejected: 6a547762 refuses to replay it, so it would work only after the cluster version is raised. |
 | **A random base for each process plus the allocation's revision, as an attribute** | Chosen. An older daemon can only drop it, which leaves a gap. It needs no cluster version. |
 
-Segments keep their file format, with new optional keys. Every new statement uses the existing events, so a daemon of 6a547762 that reads a new segment draws the same conclusions.
+Segments keep their file format, with new optional keys. Every new statement uses the existing events, so a daemon of 6a547762 that reads a new segment also sees its gaps. It does not apply a retraction to a period that has ended.
 
 ## Clocks
 
