@@ -120,6 +120,7 @@ Each file records one design decision: the problem, the options with their figur
 
 - [Describing metrics](metrics.md)
 - [Address history](address-history.md)
+- [What the history may conclude](history-proof.md)
 - [Conflict alarms](conflict-alarms.md)
 - [Disconnecting a duplicate](duplicate-disconnection.md)
 - [Guards that do not take silence for consent](command-guards.md)
