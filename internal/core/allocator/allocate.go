@@ -26,6 +26,8 @@ type Request struct {
 
 	// Allowed, if not nil, limits an ordinary request.
 	Allowed *block.Set
+	// AcceptsDeferred lets an ordinary request use deferred addresses and expired pins while the host awaits grants.
+	AcceptsDeferred bool
 	// AcceptsPinned lets an ordinary request use every tier, because no reachable host has another address.
 	AcceptsPinned bool
 	// Name and Network are the container's attributes. An ordinary request prefers its address of an earlier boot.

@@ -88,6 +88,7 @@ type Allocator struct {
 	listedHolders map[block.Offset]string
 	// requests has the offsets of hold.Requested.
 	requests map[block.Offset]*pendingRequest
+	pins     pinLifetimes
 	// hasDeferral means that the host defers addresses, even if none of them is left.
 	hasDeferral bool
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.

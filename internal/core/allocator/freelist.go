@@ -22,12 +22,10 @@ type packing struct {
 }
 
 // selectFree returns the address for an ordinary request, from the lowest tier that has one. Within
-// a tier, an address whose reuse delay has ended precedes the least recently released.
+// a tier, an address whose reuse delay has ended precedes the least recently released, and an expired pin the others.
 func (a *Allocator) selectFree(request Request, pool *poolState) (_ block.Offset, isFound bool) {
-	now, lastTier := a.loop.Now(), hold.TierDeferred
-	if request.AcceptsPinned {
-		lastTier = hold.TierPinned
-	} else if a.awaitsGrants {
+	now, lastTier := a.loop.Now(), hold.TierPinned
+	if a.awaitsGrants && !request.AcceptsDeferred && !request.AcceptsPinned {
 		lastTier = hold.TierDelayed
 	}
 	a.holds.ExpireReuseDelays(now)
@@ -35,6 +33,11 @@ func (a *Allocator) selectFree(request Request, pool *poolState) (_ block.Offset
 		candidates := pool.index.GetFree(tier)
 		if request.Allowed != nil {
 			candidates = candidates.CopyIntersection(request.Allowed)
+		}
+		if tier == hold.TierPinned && !candidates.IsEmpty() {
+			if expired := a.pins.filterExpired(candidates, now); !expired.IsEmpty() || !request.AcceptsPinned {
+				candidates = expired
+			}
 		}
 		if candidates.IsEmpty() {
 			continue

@@ -26,6 +26,8 @@ type modelAddress struct {
 	isQuarantined, hasCleanup               bool
 	// requestedAt is the time of a static request for the unowned address, or 0.
 	requestedAt time.Duration
+	// pinEnd is when the pin of the free address expires.
+	pinEnd time.Duration
 	// quarantinedScanCount counts the scans that began before the quarantine.
 	quarantinedScanCount int
 	// keepsDelay means that the quarantine follows a reservation, and so starts no reuse delay.
@@ -117,8 +119,13 @@ func (r *modelRun) listCandidates(request Request) (candidates []int) {
 	for offset, address := range r.addresses {
 		rank, delayEnd := address.getRank(r.now), max(address.delayEnd, r.now)
 		isAllowed := request.Allowed == nil || request.Allowed.Contains(block.Offset(offset))
+		isProtected := rank == hold.TierPinned && r.now < address.pinEnd
+		if isProtected {
+			// An expired pin precedes all others.
+			delayEnd += PinLifetime
+		}
 		switch {
-		case !isAllowed || rank == hold.TierNever || (rank == hold.TierPinned && !request.AcceptsPinned):
+		case !isAllowed || rank == hold.TierNever || (isProtected && !request.AcceptsPinned):
 		case rank < bestRank || (rank == bestRank && delayEnd < bestDelayEnd):
 			candidates, bestRank, bestDelayEnd = []int{offset}, rank, delayEnd
 		case rank == bestRank && delayEnd == bestDelayEnd:
@@ -160,8 +167,8 @@ func (r *modelRun) adoptSpan(span block.Span) {
 	hasUnrequested := false
 	r.updateSpan(span, func(address *modelAddress) { hasUnrequested = hasUnrequested || address.requestedAt == 0 })
 	r.updateSpan(span, func(address *modelAddress) {
-		if address.requestedAt > 0 && (!hasUnrequested || r.now < address.requestedAt+recentRequestTimeout) {
-			address.isPinned = true
+		if address.requestedAt > 0 && (!hasUnrequested || r.now < address.requestedAt+PinLifetime) {
+			address.isPinned, address.pinEnd = true, r.now+PinLifetime
 			if address.holderID == "" {
 				address.delayEnd = r.now + reuseDelay
 			}
@@ -297,6 +304,7 @@ func (r *modelRun) runOperation() {
 		_, isReleased := r.Release(id)
 		require.Equal(r, offset >= 0, isReleased)
 		if isReleased {
+			r.addresses[offset].pinEnd = r.now + PinLifetime
 			r.beginQuarantine(&r.addresses[offset], false)
 		}
 	case choice < 66:
@@ -350,7 +358,7 @@ func TestAllocatorAgreesWithAPerAddressModel(t *testing.T) {
 			for range 400 {
 				r.now += time.Duration(1+r.random.IntN(2000)) * time.Millisecond
 				if r.random.IntN(50) == 0 {
-					r.now += recentRequestTimeout
+					r.now += PinLifetime
 				}
 				r.runOperation()
 				r.compareSpace()

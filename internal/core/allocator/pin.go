@@ -4,12 +4,49 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/hold"
 )
 
-// recentRequestTimeout is how long after a request any adoption of its address counts as the answer. A grant does
-// not say what it answers, so a later one counts only if the host has requested every address of its span.
-const recentRequestTimeout = 5 * time.Minute
+// PinLifetime is how long after the last use of a pinned address a start waits for another address. An expired pin
+// still makes its address the host's last choice. The log has no times, so a restart begins each lifetime again.
+//
+// It is also how long after a request any adoption of its address counts as the answer. A grant does not say
+// what it answers, so a later one counts only if the host has requested every address of its span.
+const PinLifetime = 24 * time.Hour
+
+// pinLifetimes has the unexpired pins. An entry may outlast its pin, and then has no effect.
+type pinLifetimes struct {
+	// unexpired has the keys of expiresAt.
+	unexpired block.Set
+	expiresAt map[block.Offset]time.Duration
+	// nextExpiryAt is no later than any value of expiresAt.
+	nextExpiryAt time.Duration
+}
+
+func (p *pinLifetimes) beginLifetime(offset block.Offset, now time.Duration) {
+	if p.expiresAt == nil {
+		p.expiresAt = map[block.Offset]time.Duration{}
+	}
+	p.unexpired.Add(offset)
+	p.expiresAt[offset], p.nextExpiryAt = now+PinLifetime, min(p.nextExpiryAt, now+PinLifetime)
+}
+
+// filterExpired returns the members of pinned whose lifetime is over at the loop time now.
+func (p *pinLifetimes) filterExpired(pinned *block.Set, now time.Duration) *block.Set {
+	if now >= p.nextExpiryAt {
+		p.nextExpiryAt = env.DistantFuture
+		for offset, expiresAt := range p.expiresAt {
+			if expiresAt <= now {
+				delete(p.expiresAt, offset)
+				p.unexpired.Remove(offset)
+			} else {
+				p.nextExpiryAt = min(p.nextExpiryAt, expiresAt)
+			}
+		}
+	}
+	return pinned.CopyDifference(&p.unexpired)
+}
 
 // pendingRequest describes one hold of hold.Requested.
 type pendingRequest struct {
@@ -65,7 +102,7 @@ func (a *Allocator) removeRequest(offset block.Offset) {
 func (a *Allocator) withdrawUnanswered(span block.Span) {
 	requested := a.listRequested(span)
 	for _, offset := range requested {
-		if len(requested) < span.Count() && a.loop.Now()-a.requests[offset].requestedAt >= recentRequestTimeout {
+		if len(requested) < span.Count() && a.loop.Now()-a.requests[offset].requestedAt >= PinLifetime {
 			a.withdrawRequest(offset)
 		}
 	}
@@ -95,6 +132,7 @@ func (a *Allocator) logPin(offset block.Offset) {
 // applyPin also starts a reuse delay, so that the most recently requested of the free pinned addresses is used last.
 func (a *Allocator) applyPin(offset block.Offset) {
 	a.holds.AddHold(hold.Pinned, offset)
+	a.pins.beginLifetime(offset, a.loop.Now())
 	if !a.holds.HasHold(hold.Allocated, offset) {
 		a.holds.BeginReuseDelay(offset, a.loop.Now())
 	}

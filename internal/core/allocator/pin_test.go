@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestEveryPrefixOfTheLogPinsOnlyTheAnswersToRequests(t *testing.T) {
 	cancel()
 	f.PinOnAdoption(old, true)
 	f.PinOnAdoption(answered, true)
-	f.now += time.Hour
+	f.now += PinLifetime
 	f.PinOnAdoption(recent, true)
 	f.Adopt(block.NewSpan(10, 16))
 	f.Adopt(block.NewSpan(answered, answered+1))
@@ -45,4 +46,25 @@ func TestRequestThatIsNotLoggedWritesOnlyEntriesOfVersion4(t *testing.T) {
 	require.True(t, f.restoreInBoot(t, 1)[0].HasHold(hold.Pinned, 11))
 	f.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { f.Append(kind, payload) })
 	require.False(t, slices.ContainsFunc(f.entries, func(entry logEntry) bool { return entry.kind > entryPin }))
+}
+
+func TestExpiredPinIsTheLastChoiceAndNeedsNoSearch(t *testing.T) {
+	const expired, running, ordinary block.Offset = 10, 11, 12
+	f := newFixture(t)
+	f.Adopt(block.NewSpan(expired, ordinary+1))
+	for id, offset := range map[string]block.Offset{"expired": expired, "running": running} {
+		_, err := f.Allocate(Request{ID: id, IsClaim: true, IsStatic: true, Offset: offset})
+		require.NoError(t, err)
+	}
+	f.Release("expired")
+	f.now += PinLifetime
+	f.Release("running")
+	for _, expected := range []block.Offset{ordinary, expired} {
+		allocation, err := f.Allocate(Request{ID: fmt.Sprint(expected)})
+		require.NoError(t, err)
+		require.Equal(t, expected, allocation.Offset)
+	}
+	f.now += PinLifetime - time.Second
+	_, err := f.Allocate(Request{ID: "refused"})
+	require.ErrorIs(t, err, ErrNoSpace, "the lifetime begins with the release")
 }

@@ -79,6 +79,9 @@ func (a *Allocator) applyRelease(offset block.Offset) {
 		delete(a.byOffset, offset)
 		a.formers.addRelease(allocation, a.loop.Now())
 	}
+	if a.holds.HasHold(hold.Pinned, offset) {
+		a.pins.beginLifetime(offset, a.loop.Now())
+	}
 	a.quarantined.AddRelease(release)
 	a.holds.RemoveHold(hold.Allocated, offset)
 }

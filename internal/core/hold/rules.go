@@ -97,7 +97,8 @@ const (
 	TierDelayed
 	// TierDeferred is skipped while the host expects grants to replace it.
 	TierDeferred
-	// TierPinned is only for a request that has found no other address on any reachable host.
+	// TierPinned is only for a request that has found no other address on any reachable host,
+	// or on its own host once allocator.PinLifetime has passed.
 	TierPinned
 	// TierNever has the addresses that no ordinary request gets.
 	TierNever

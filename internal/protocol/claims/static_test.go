@@ -1,7 +1,6 @@
 package claims_test
 
 import (
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -12,8 +11,8 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -87,7 +86,7 @@ func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) 
 	}{
 		"grant while the claimant is down": {},
 		"snapshot":                         {takesSnapshot: true, grantDelay: time.Second},
-		"grant after an hour":              {grantDelay: time.Hour},
+		"grant after a day":                {grantDelay: allocator.PinLifetime + time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
@@ -214,7 +213,7 @@ func TestClaimThatHasTimedOutPinsNothingAtAMuchLaterRefill(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
-	cluster.RunFor(6 * time.Minute)
+	cluster.RunFor(allocator.PinLifetime)
 	for host.AllocateNext().Wait().Err == nil {
 		cluster.RunFor(time.Second)
 		require.False(t, host.Node.Allocator.HasHold(hold.Pinned, offset))
@@ -254,15 +253,11 @@ func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
 	host.ReleaseAll()
 	require.Less(t, host.AllocateMany(64), 64)
 	require.NoError(t, host.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err)
-	cluster.RunFor(time.Minute)
+	cluster.RunFor(allocator.PinLifetime)
 	call := host.AllocateNext().Wait()
 	require.NoError(t, call.Err)
 	require.Equal(t, offset, call.Result)
-	var violation error
-	if call.Latency > 100*time.Millisecond {
-		violation = fmt.Errorf("the start took %s, expected at most 100ms", call.Latency)
-	}
-	knownbug.ExpectFailure(t, "N247", violation, "expected at most 100ms")
+	require.Less(t, call.Latency, 10*time.Millisecond)
 }
 
 func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {
@@ -290,4 +285,45 @@ func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {
 	owner.Resume()
 	cluster.RunFor(time.Second)
 	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+}
+
+func TestLateGrantIsPinnedInsideALargerRange(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	offset := refilltest.FindLowestFree(owner) + 9
+	delayClaims(cluster, owner)
+	require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+	cluster.RunFor(time.Hour)
+	owner.RunOnLoop("grant a range", func() {
+		recipient, _ := host.Node.Ownership.DescribeSelf()
+		owner.Node.Ownership.Transfer([]block.Span{block.NewSpan(offset-2, offset+2)}, recipient, func(ring.Records) {})
+	})
+	cluster.RunFor(time.Second)
+	require.Equal(t, []block.Offset{offset}, host.Node.Allocator.CopySpace().Pinned.ToArray())
+}
+
+// startBurstWithPausedPeers makes over 20 starts wait on host, and pauses its peers for delay.
+func startBurstWithPausedPeers(cluster *simulator.Cluster, host *simulator.Host, delay time.Duration) {
+	cluster.RunFor(time.Minute)
+	for _, peer := range cluster.Hosts[1:] {
+		peer.Pause()
+		cluster.AfterFunc(delay, peer.Resume)
+	}
+	for range refilltest.CountFree(host) + 20 {
+		host.AllocateNext()
+	}
+}
+
+func TestPauseOfWaitingStartsLeavesThePinnedAddress(t *testing.T) {
+	// The later pause follows the answer that no source is in reach.
+	for _, pausedAt := range []time.Duration{20 * time.Millisecond, 700 * time.Millisecond} {
+		cluster, host, _, offset := startWithReleasedClaim(t)
+		startBurstWithPausedPeers(cluster, host, pausedAt+50*time.Millisecond)
+		cluster.RunFor(pausedAt)
+		host.Pause()
+		cluster.RunFor(2 * time.Second)
+		host.Resume()
+		cluster.RunFor(time.Second)
+		require.NoError(t, host.Claim(offset).Wait().Err, "paused at %s", pausedAt)
+	}
 }

@@ -65,10 +65,11 @@ func (d *donor) copySpace(spans []block.Span) allocator.Space {
 
 // selectDeferredOrOthers empties Deferred while the host can give any other address. After that,
 // the deferred ones replace those in Ready and Delayed, which it withholds for its own starts.
-// A host that awaits grants gives none, because the recipient could grant them back.
+// A host that awaits grants gives none, because the recipient could grant them back. No pinned address precedes them.
 func (d *donor) selectDeferredOrOthers(space *allocator.Space) {
 	if count := space.Ready.Count() + space.Delayed.Count(); count > d.demand.countWithheld(count) || d.host.ViewSpace().Counts().AwaitsGrants {
 		space.Deferred.Clear()
+		space.Pinned.Clear()
 		return
 	}
 	space.Ready = space.Deferred.Copy()

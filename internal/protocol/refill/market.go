@@ -82,7 +82,7 @@ func (m *market) reconcileSpace() {
 	}
 	m.handleUpdate()
 	m.serveWaiters()
-	nextAt := min(m.waiters.refuseOverdue(), m.updateSubnets(timerDelay))
+	nextAt := min(m.waiters.refuseOverdue(m.requester.hasNoSource()), m.updateSubnets(timerDelay))
 	need := m.demand.measureShortage(m.waiters.countWaiters(), m.waiters.measureLongestWait())
 	if m.sender.CanOrder() {
 		nextAt = min(nextAt, m.requester.requestSpace(need, timerDelay))

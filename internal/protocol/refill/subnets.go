@@ -53,7 +53,7 @@ func (m *market) serveSubnets() {
 func (m *market) updateSubnets(timerDelay time.Duration) time.Duration {
 	nextAt := env.DistantFuture
 	for _, subnet := range m.subnets {
-		nextAt = min(nextAt, subnet.waiters.refuseOverdue())
+		nextAt = min(nextAt, subnet.waiters.refuseOverdue(subnet.requester.hasNoSource()))
 		if count := subnet.waiters.countWaiters(); count > 0 && m.sender.CanOrder() && !subnet.waiters.allowed.IsEmpty() {
 			nextAt = min(nextAt, subnet.requester.requestSpace(shortage{
 				waiterCount: count, missingCount: count, urgentCount: count, extraCount: max(0, subnetBatchSize-count),

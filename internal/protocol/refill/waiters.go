@@ -200,9 +200,10 @@ func (q *waiterQueue) measureLongestWait() time.Duration {
 	return q.host.Now() - oldest.EnqueuedAt + oldest.Deadline - cmp.Or(oldest.RefusalDueAt, oldest.Deadline)
 }
 
-// refuseOverdue refuses the waiters whose time is up, unless a pinned address is left for
-// them. It returns the loop time at which it must run again.
-func (q *waiterQueue) refuseOverdue() time.Duration {
+// refuseOverdue refuses the waiters whose time is up, unless a deferred address is left for them, or a pinned one
+// and no other. A timeout does not show that: hasNoSource, which is the answer of the queue's requester, must.
+// It returns the loop time at which it must run again.
+func (q *waiterQueue) refuseOverdue(hasNoSource bool) time.Duration {
 	now := q.host.Now()
 	if now < q.nextTimeoutAt {
 		return q.nextTimeoutAt
@@ -222,7 +223,8 @@ func (q *waiterQueue) refuseOverdue() time.Duration {
 		return false
 	})
 	for _, queued := range overdue {
-		queued.AcceptsPinned = true
+		// Past the deadline the host has been paused, and a later answer may be unread.
+		queued.AcceptsDeferred, queued.AcceptsPinned = true, q.timeouts.isIsolated() || (hasNoSource && now <= queued.Deadline)
 		allocation, err := queued.TryAllocation(q.host.Allocator)
 		if !errors.Is(err, allocator.ErrNoSpace) {
 			queued.Done(allocation, err)
