@@ -58,6 +58,7 @@ func (a *Allocator) Allocate(request Request) (Allocation, error) {
 		a.logPin(allocation.Offset)
 		a.applyPin(allocation.Offset)
 		allocation.Sequence = a.lastSequence
+		a.postPinChange()
 	}
 	result := *allocation
 	result.IsNew = isNew
@@ -120,6 +121,9 @@ func (a *Allocator) createAllocation(request Request, offset block.Offset) *Allo
 	id := request.ID
 	if a.byID[id] != nil || a.byOffset[offset] != nil || !a.holds.IsOwned(offset) {
 		panic(fmt.Sprintf("allocator: ID %q has an allocation, or offset %d is allocated or not owned", id, offset))
+	}
+	if !request.IsStatic && a.holds.HasHold(hold.Pinned, offset) {
+		a.postPinChange()
 	}
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
 	allocation := a.applyAssign(id, offset)

@@ -89,6 +89,8 @@ type Allocator struct {
 	// requests has the offsets of hold.Requested.
 	requests map[block.Offset]*pendingRequest
 	pins     pinLifetimes
+	// handlePinChange may be nil.
+	handlePinChange func()
 	// hasDeferral means that the host defers addresses, even if none of them is left.
 	hasDeferral bool
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.

@@ -4,48 +4,20 @@ import (
 	"time"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/env"
 	"ringlet/internal/core/hold"
 )
 
-// PinLifetime is how long after the last use of a pinned address a start waits for another address. An expired pin
-// still makes its address the host's last choice. The log has no times, so a restart begins each lifetime again.
-//
-// It is also how long after a request any adoption of its address counts as the answer. A grant does not say
-// what it answers, so a later one counts only if the host has requested every address of its span.
-const PinLifetime = 24 * time.Hour
-
-// pinLifetimes has the unexpired pins. An entry may outlast its pin, and then has no effect.
-type pinLifetimes struct {
-	// unexpired has the keys of expiresAt.
-	unexpired block.Set
-	expiresAt map[block.Offset]time.Duration
-	// nextExpiryAt is no later than any value of expiresAt.
-	nextExpiryAt time.Duration
+// SetPinHandler makes the allocator post handlePinChange to the event loop after a request has placed or ended a pin.
+func (a *Allocator) SetPinHandler(handlePinChange func()) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.handlePinChange = handlePinChange
 }
 
-func (p *pinLifetimes) beginLifetime(offset block.Offset, now time.Duration) {
-	if p.expiresAt == nil {
-		p.expiresAt = map[block.Offset]time.Duration{}
+func (a *Allocator) postPinChange() {
+	if a.handlePinChange != nil {
+		a.loop.Post(a.handlePinChange)
 	}
-	p.unexpired.Add(offset)
-	p.expiresAt[offset], p.nextExpiryAt = now+PinLifetime, min(p.nextExpiryAt, now+PinLifetime)
-}
-
-// filterExpired returns the members of pinned whose lifetime is over at the loop time now.
-func (p *pinLifetimes) filterExpired(pinned *block.Set, now time.Duration) *block.Set {
-	if now >= p.nextExpiryAt {
-		p.nextExpiryAt = env.DistantFuture
-		for offset, expiresAt := range p.expiresAt {
-			if expiresAt <= now {
-				delete(p.expiresAt, offset)
-				p.unexpired.Remove(offset)
-			} else {
-				p.nextExpiryAt = min(p.nextExpiryAt, expiresAt)
-			}
-		}
-	}
-	return pinned.CopyDifference(&p.unexpired)
 }
 
 // pendingRequest describes one hold of hold.Requested.

@@ -10,7 +10,7 @@
 //	counter
 //	owner, author unless hasSameHosts: 1 + the index in the concatenated tables,
 //	              or 0 followed by domain, epoch and node
-//	author epoch  if hasExplicitEpoch
+//	author epoch  if hasExplicitEpoch, as ring.Register.PackEpochAndPin
 //
 // If any record is numbered, a second list has one number for each record: twice its
 // sequence, plus 1 if that is also its writer's entry in the version vector. The
@@ -127,11 +127,12 @@ func Encode(records ring.Records, findEpoch func(hostid.Domain) *epoch.Epoch) Up
 		} else {
 			rows = hosts.appendID(hosts.appendID(rows, record.Owner, findEpoch), record.Author, findEpoch)
 		}
-		if table, _ := hosts.findTable(record.Author.Domain); table != nil && table.Number == record.AuthorEpoch {
+		epochAndPin := record.PackEpochAndPin()
+		if table, _ := hosts.findTable(record.Author.Domain); table != nil && table.Number == epochAndPin {
 			header |= hasTableEpoch
-		} else if record.AuthorEpoch != 0 {
+		} else if epochAndPin != 0 {
 			header |= hasExplicitEpoch
-			rows = binary.AppendUvarint(rows, uint64(record.AuthorEpoch))
+			rows = binary.AppendUvarint(rows, uint64(epochAndPin))
 		}
 		rows[headerIndex], previous = header, record
 	}
@@ -280,9 +281,9 @@ func (d *decoder) readRecord(record *ring.Record) {
 		record.Owner = d.readID()
 		record.Author = d.readID()
 	}
-	record.AuthorEpoch = 0
+	record.AuthorEpoch, record.IsPinned = 0, false
 	if header&hasExplicitEpoch != 0 {
-		record.AuthorEpoch = d.readUint32()
+		record.AuthorEpoch, record.IsPinned = ring.UnpackEpochAndPin(d.readUint32())
 	} else if table, _ := d.findTable(record.Author.Domain); header&hasTableEpoch != 0 && table != nil {
 		record.AuthorEpoch = table.Number
 	}

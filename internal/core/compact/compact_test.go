@@ -55,6 +55,7 @@ func TestRecordsSurviveEncoding(t *testing.T) {
 	tables, random := createTables(), rand.New(rand.NewPCG(1, 1))
 	for range 200 {
 		records := generateRecords(random, 1+random.Uint32N(4), 1<<random.IntN(12), 0, 7, 5000)
+		records[random.IntN(len(records))].IsPinned = true
 		decoded, err := tables.decodeRecords(tables.encodeRecords(records))
 		require.NoError(t, err)
 		require.Equal(t, records, decoded)

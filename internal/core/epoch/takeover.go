@@ -40,7 +40,30 @@ func (e *Epoch) computeRecords(polled *Epoch, poll *PollResult) ring.Records {
 	spans = append(spans, e.updateSeals(merged, polled, poll)...)
 	spans = e.omitUnlistedWhileTruncated(spans, poll.Epochs)
 	held, spans := e.takeOverForHolders(spans)
-	return slices.Concat(exports, retained, held, e.distributeSpans(spans, merged, e.listNewOwners(poll)))
+	takeovers := slices.Concat(retained, held, e.distributeSpans(spans, merged, e.listNewOwners(poll)))
+	return slices.Concat(exports, copyPins(takeovers, merged))
+}
+
+// copyPins divides takeovers, so that each address keeps the pin that it has in merged. It adds at most about
+// maxTakeoverCount records, and the addresses beyond those lose their pins.
+func copyPins(takeovers ring.Records, merged *ring.Ring) (divided ring.Records) {
+	for index, rest := range takeovers {
+		for replaced := range merged.Ranges(rest.Span) {
+			if !replaced.IsPinned || len(divided)-index >= maxTakeoverCount {
+				continue
+			}
+			if rest.First < replaced.First {
+				divided = append(divided, ring.Record{Span: block.NewSpan(rest.First, replaced.First), Register: rest.Register})
+			}
+			pinned := ring.Record{Span: replaced.Span, Register: rest.Register}
+			pinned.IsPinned = true
+			divided, rest.First = append(divided, pinned), replaced.End
+		}
+		if !rest.IsEmpty() {
+			divided = append(divided, rest)
+		}
+	}
+	return divided
 }
 
 // applyExports returns a ring that holds checkpoint and exports, and the parts

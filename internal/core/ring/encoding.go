@@ -24,7 +24,7 @@ import (
 //	record count uvarint
 //	columns      one uvarint per record in each of: zigzag gap from the previous
 //	             record's end, length, generation, counter, owner index, author
-//	             index, author epoch and, with hasSequences, sequence and incarnation.
+//	             index, Register.PackEpochAndPin and, with hasSequences, sequence and incarnation.
 //	             An incarnation is XORed with that of its author's previous record.
 //
 // Columns keep similar values together, which is what makes them compress.
@@ -82,7 +82,7 @@ func (records Records) Encode() []byte {
 		for column, value := range [columnCount]uint32{
 			uint32(gap<<1 ^ gap>>31), record.End - record.First,
 			record.Version.Generation, record.Version.Counter,
-			owner, author, record.AuthorEpoch, record.Sequence, record.Incarnation ^ e.incarnations[author],
+			owner, author, record.PackEpochAndPin(), record.Sequence, record.Incarnation ^ e.incarnations[author],
 		} {
 			e.columns[column] = binary.AppendUvarint(e.columns[column], uint64(value))
 		}
@@ -175,7 +175,8 @@ func (records *Records) UnmarshalBinary(data []byte) error {
 		record.First = previousEnd + (gap>>1 ^ -(gap & 1))
 		record.End = record.First + length
 		hosts[author].Incarnation ^= row[8]
-		record.Register = Register{Version{row[2], row[3]}, hosts[owner].Author, hosts[author].Author, row[6], hosts[author].Incarnation, row[7]}
+		authorEpoch, isPinned := UnpackEpochAndPin(row[6])
+		record.Register = Register{Version{row[2], row[3]}, hosts[owner].Author, hosts[author].Author, authorEpoch, hosts[author].Incarnation, row[7], isPinned}
 		previousEnd = record.End
 	}
 	*records = decoded

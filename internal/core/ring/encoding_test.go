@@ -20,7 +20,7 @@ func generateFragmentedRecords() Records {
 	var records Records
 	var first uint32
 	for _, last := range ends {
-		register := Register{Version{1 + random.Uint32N(4), 1 + random.Uint32N(8)}, makeHost(random.IntN(1800)), makeHost(random.IntN(1800)), random.Uint32N(16), 0, 0}
+		register := Register{Version{1 + random.Uint32N(4), 1 + random.Uint32N(8)}, makeHost(random.IntN(1800)), makeHost(random.IntN(1800)), random.Uint32N(16), 0, 0, false}
 		records = append(records, Record{block.NewSpan(first, uint32(last+1)), register})
 		first = uint32(last + 1)
 	}

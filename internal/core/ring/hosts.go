@@ -77,12 +77,13 @@ func (t *hostTable) internWriter(writer Writer) uint32 {
 }
 
 func (t *hostTable) packRegister(register Register) packedRegister {
-	return packedRegister{register.Version, t.internID(register.Owner), t.internWriter(register.GetWriter()), register.AuthorEpoch, register.Sequence}
+	return packedRegister{register.Version, t.internID(register.Owner), t.internWriter(register.GetWriter()), register.PackEpochAndPin(), register.Sequence}
 }
 
 func (t *hostTable) unpackRegister(packed packedRegister) Register {
 	author := &t.slots[packed.author]
-	return Register{packed.version, t.slots[packed.owner].id, author.id, packed.authorEpoch, author.incarnation, packed.sequence}
+	authorEpoch, isPinned := UnpackEpochAndPin(packed.authorEpoch)
+	return Register{packed.version, t.slots[packed.owner].id, author.id, authorEpoch, author.incarnation, packed.sequence, isPinned}
 }
 
 func (t *hostTable) needsCompaction() bool { return len(t.slots) >= t.compactionSize }

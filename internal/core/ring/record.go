@@ -38,6 +38,24 @@ type Register struct {
 	// Incarnation identifies the author's process, and Sequence numbers the writes of that
 	// process from 1. Both are 0 for a takeover, and for a write below cluster version 3.
 	Incarnation, Sequence uint32
+	// IsPinned makes the owner pin the address as it adopts it, from cluster version 6. No safety rule depends on it.
+	IsPinned bool `cbor:",omitempty"`
+}
+
+// pinnedBit is above every epoch number.
+const pinnedBit = 1 << 31
+
+// PackEpochAndPin returns AuthorEpoch and IsPinned as the one word that encodings and hashes have for them.
+func (r Register) PackEpochAndPin() uint32 {
+	if r.IsPinned {
+		return r.AuthorEpoch | pinnedBit
+	}
+	return r.AuthorEpoch
+}
+
+// UnpackEpochAndPin is the inverse of Register.PackEpochAndPin.
+func UnpackEpochAndPin(word uint32) (authorEpoch uint32, isPinned bool) {
+	return word &^ pinnedBit, word&pinnedBit != 0
 }
 
 // Kind classifies a write.
@@ -80,7 +98,7 @@ func (r Register) Compare(other Register) int {
 		r.Version.Compare(other.Version),
 		r.Owner.Compare(other.Owner),
 		r.Author.Compare(other.Author),
-		cmp.Compare(r.AuthorEpoch, other.AuthorEpoch),
+		cmp.Compare(r.PackEpochAndPin(), other.PackEpochAndPin()),
 		cmp.Compare(r.Incarnation, other.Incarnation),
 		cmp.Compare(r.Sequence, other.Sequence),
 	)

@@ -45,7 +45,7 @@ func generateRecords(random *rand.Rand) Records {
 		}
 		end := min(testSize, first+1+random.Uint32N(1<<random.IntN(11)))
 		version := Version{1 + random.Uint32N(2), random.Uint32N(3)}
-		records[index] = Record{block.NewSpan(first, end), Register{version, makeHost(random.IntN(2)), makeHost(random.IntN(2)), random.Uint32N(2), 0, 0}}
+		records[index] = Record{block.NewSpan(first, end), Register{version, makeHost(random.IntN(2)), makeHost(random.IntN(2)), random.Uint32N(2), 0, 0, random.IntN(4) == 0}}
 	}
 	return records
 }
@@ -128,7 +128,7 @@ func TestMergeIsAJoin(t *testing.T) {
 }
 
 func TestAnySubsetInAnyOrderLeavesOneOwnerPerAddress(t *testing.T) {
-	initial := Records{{block.NewSpan(0, testSize), Register{Version{1, 0}, makeHost(7), makeHost(7), 0, 0, 0}}}
+	initial := Records{{block.NewSpan(0, testSize), Register{Version{1, 0}, makeHost(7), makeHost(7), 0, 0, 0, false}}}
 	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		subset := slices.DeleteFunc(generateRecords(random), func(Record) bool { return random.IntN(2) == 0 })
 		expected := buildRing(initial, subset)
@@ -156,8 +156,8 @@ func TestHashAndRangesAgreeOnAnySpan(t *testing.T) {
 }
 
 func TestEqualVersionsReportTheSameConflictInBothOrders(t *testing.T) {
-	first := Record{block.NewSpan(0, 20), Register{Version{1, 1}, makeHost(1), makeHost(0), 0, 0, 0}}
-	second := Record{block.NewSpan(10, 30), Register{Version{1, 1}, makeHost(2), makeHost(0), 0, 0, 0}}
+	first := Record{block.NewSpan(0, 20), Register{Version{1, 1}, makeHost(1), makeHost(0), 0, 0, 0, false}}
+	second := Record{block.NewSpan(10, 30), Register{Version{1, 1}, makeHost(2), makeHost(0), 0, 0, 0, false}}
 	conflicts := buildRing(Records{first}).Merge(second).Conflicts
 	require.Len(t, conflicts, 1)
 	require.Equal(t, block.NewSpan(10, 20), conflicts[0].Span)
@@ -169,7 +169,7 @@ func TestHostTableStaysBoundedUnderChurn(t *testing.T) {
 	churned := New(testSize)
 	for index := range 5 * minCompactionSize {
 		first := uint32(index % testSize)
-		churned.Merge(Record{block.NewSpan(first, first+1), Register{Version{1, uint32(index)}, makeHost(index), makeHost(index + 1), 0, 0, 0}})
+		churned.Merge(Record{block.NewSpan(first, first+1), Register{Version{1, uint32(index)}, makeHost(index), makeHost(index + 1), 0, 0, 0, false}})
 	}
 	require.Less(t, len(churned.hosts.slots), minCompactionSize)
 	require.Len(t, churned.ListOwners(), testSize)
@@ -179,7 +179,7 @@ func TestHostTableStaysBoundedUnderChurn(t *testing.T) {
 func TestMillionRanges(t *testing.T) {
 	const size = 1 << 20
 	makeRecord := func(offset uint32) Record {
-		return Record{block.NewSpan(offset, offset+1), Register{Version{1, 1 + offset%7}, makeHost(int(offset % 1800)), makeHost(0), 1, 0, 0}}
+		return Record{block.NewSpan(offset, offset+1), Register{Version{1, 1 + offset%7}, makeHost(int(offset % 1800)), makeHost(0), 1, 0, 0, false}}
 	}
 	source, copied := New(size), New(size)
 	for index := range uint32(size) {
@@ -197,7 +197,7 @@ func TestMillionRanges(t *testing.T) {
 			t.Fatalf("offset %d has register %+v", offset, copied.Lookup(offset))
 		}
 	}
-	copied.Merge(Record{copied.Span(), Register{Version{2, 0}, makeHost(1), makeHost(1), 0, 0, 0}})
+	copied.Merge(Record{copied.Span(), Register{Version{2, 0}, makeHost(1), makeHost(1), 0, 0, 0, false}})
 	require.Equal(t, 1, copied.CountRanges())
 }
 
@@ -225,7 +225,7 @@ func TestWritesToARingOrItsCloneLeaveTheOtherUnchanged(t *testing.T) {
 		rings := []*Ring{original, original.Clone()}
 		written, unchanged := rings[writtenIndex], rings[1-writtenIndex]
 		for counter := range uint32(minCompactionSize) {
-			written.Merge(Record{block.NewSpan(0, 100), Register{Version{1 << 30, counter}, makeHost(2), makeHost(1), 1, counter, 1}})
+			written.Merge(Record{block.NewSpan(0, 100), Register{Version{1 << 30, counter}, makeHost(2), makeHost(1), 1, counter, 1, false}})
 		}
 		require.Less(t, len(written.hosts.slots), minCompactionSize)
 		require.NoError(t, written.CheckInvariants())

@@ -40,7 +40,7 @@ func TestRecordsWithoutSequencesKeepTheirFormat(t *testing.T) {
 
 func TestRegistersOfTwoIncarnationsDiffer(t *testing.T) {
 	first, second := New(testSize), New(testSize)
-	record := Record{block.NewSpan(0, 1), Register{Version{1, 1}, makeHost(2), makeHost(1), 1, 7, 1}}
+	record := Record{block.NewSpan(0, 1), Register{Version{1, 1}, makeHost(2), makeHost(1), 1, 7, 1, false}}
 	first.Merge(record)
 	record.Incarnation++
 	second.Merge(record)

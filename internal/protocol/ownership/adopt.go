@@ -102,13 +102,14 @@ func (o *Ownership) reconcileRanges(ranges ring.Records) (hasChanged bool) {
 			refused = o.selectSealed(record.Register, candidates)
 			candidates.Subtract(refused)
 			for span := range candidates.Spans() {
-				o.adoptSpan(span)
+				o.adoptSpan(span, record.IsPinned)
 				hasChanged = true
 			}
 		}
 		for span := range refused.Spans() {
 			o.environment.Counters.Increment("ownership.grants_pooled")
 			pooled = append(pooled, o.buildPoolRecord(span, record.Version))
+			pooled[len(pooled)-1].IsPinned = record.IsPinned
 		}
 	}
 	o.writeRecords(pooled)
@@ -124,8 +125,12 @@ func (o *Ownership) selectUsable(record ring.Record) *block.Set {
 	return &usable
 }
 
-func (o *Ownership) adoptSpan(span block.Span) {
+func (o *Ownership) adoptSpan(span block.Span, isPinned bool) {
 	o.environment.Counters.Increment("ownership.ranges_adopted")
+	for offset := span.First; isPinned && offset < span.End; offset++ {
+		// No request, and no prefix of the log, has the address without its pin.
+		o.local.PinOnAdoption(offset, true)
+	}
 	o.local.Adopt(span)
 	o.adopted.AddSpan(span)
 }

@@ -94,7 +94,7 @@ func (o *Ownership) endQuarantines(shouldEnd func(quarantine) bool) {
 		for record := range o.state.Ring().Ranges(ended.Span) {
 			if record.Owner == o.self && record.Version == ended.Version {
 				for span := range o.selectUsable(record).Spans() {
-					o.adoptSpan(span)
+					o.adoptSpan(span, record.IsPinned)
 				}
 			}
 		}

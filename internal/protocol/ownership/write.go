@@ -6,6 +6,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 )
 
@@ -69,6 +70,7 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 			}
 			// During an import, space moves only for a claim, or because this host is leaving.
 			register.Version = o.computeNextVersion(planned.highest, o.local.Mode() == allocator.Closed)
+			register.IsPinned = planned.isPinned
 			records = append(records, ring.Record{Span: planned.span, Register: register})
 			addressCount += planned.span.Count()
 		}
@@ -95,7 +97,7 @@ func (o *Ownership) Transfer(spans []block.Span, recipient Recipient, done func(
 	return addressCount
 }
 
-// Coalesce rewrites adjacent adopted ranges as single records. It returns false
+// Coalesce rewrites adjacent adopted ranges as single records, and the ranges whose pins have changed. It returns false
 // if the generation cap or a deferral has kept some apart, which a later epoch may change.
 func (o *Ownership) Coalesce() (isComplete bool) {
 	if !o.mayWrite() {
@@ -110,9 +112,9 @@ func (o *Ownership) Coalesce() (isComplete bool) {
 	var records ring.Records
 	for span := range writable.Spans() {
 		writes := o.planWrites(span)
-		isComplete = isComplete && len(writes) <= 1
-		for _, planned := range writes {
-			if planned.rangeCount > 1 {
+		for index, planned := range writes {
+			isComplete = isComplete && (index == 0 || writes[index-1].isPinned != planned.isPinned)
+			if planned.rangeCount > 1 || planned.hasPinChanged {
 				o.environment.Counters.Increment("ownership.coalesces_written")
 				records = append(records, o.buildOwnRecord(planned))
 			}
@@ -123,7 +125,8 @@ func (o *Ownership) Coalesce() (isComplete bool) {
 }
 
 func (o *Ownership) buildOwnRecord(planned plannedWrite) ring.Record {
-	return ring.Record{Span: planned.span, Register: ring.Register{Version: o.computeNextVersion(planned.highest, planned.highest.IsUnclaimed()), Owner: o.self, Author: o.self}}
+	version := o.computeNextVersion(planned.highest, planned.highest.IsUnclaimed())
+	return ring.Record{Span: planned.span, Register: ring.Register{Version: version, Owner: o.self, Author: o.self, IsPinned: planned.isPinned}}
 }
 
 // computeNextVersion returns the version of a write over highest. It records isUnclaimed only during an import.
@@ -139,12 +142,25 @@ type plannedWrite struct {
 	span       block.Span
 	highest    ring.Version
 	rangeCount int
+	// isPinned is the allocator's state of span, and hasPinChanged means that its first range has the other.
+	isPinned, hasPinChanged bool
 }
 
 // planWrites divides the owned addresses of span into the longest runs that the
-// generation cap allows.
-func (o *Ownership) planWrites(span block.Span) []plannedWrite {
-	var writes []plannedWrite
+// generation cap and their pins allow.
+func (o *Ownership) planWrites(span block.Span) (writes []plannedWrite) {
+	if o.state.Supports(replica.FeaturePinnedRecords) {
+		for pinned := range o.local.CollectPins(span).Spans() {
+			writes = append(writes, o.planEqualWrites(block.NewSpan(span.First, pinned.First), false)...)
+			writes = append(writes, o.planEqualWrites(pinned, true)...)
+			span.First = pinned.End
+		}
+	}
+	return append(writes, o.planEqualWrites(span, false)...)
+}
+
+// planEqualWrites is planWrites for a span that is pinned entirely or not at all. It may be empty.
+func (o *Ownership) planEqualWrites(span block.Span, isPinned bool) (writes []plannedWrite) {
 	for record := range o.state.Ring().Ranges(span) {
 		if record.Owner != o.self || o.isLocked(record.Register) {
 			continue
@@ -162,7 +178,7 @@ func (o *Ownership) planWrites(span block.Span) []plannedWrite {
 			}
 			o.environment.Counters.Increment("ownership.writes_split_by_generation_cap")
 		}
-		writes = append(writes, plannedWrite{record.Span, record.Version, 1})
+		writes = append(writes, plannedWrite{record.Span, record.Version, 1, isPinned, record.IsPinned != isPinned})
 	}
 	return writes
 }

@@ -172,6 +172,7 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 	}
 	part, _ := received.splitAtCount(count)
 	offsets := selectOffsets(space, d.host.Allocator.ListDelays(space.Delayed), part)
+	d.host.Allocator.ExpirePins(offsets.CopyIntersection(space.Pinned))
 	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
 		d.handleReserveTaken()

@@ -87,6 +87,8 @@ type requester struct {
 	refusedBy              hostid.Node
 	// isLastResort means that a request has waited long enough to take a pinned address.
 	isLastResort bool
+	// exhaustedAt is when a last resort was last refused, or env.DistantPast if an address has been found since.
+	exhaustedAt time.Duration
 	// localRetryAt delays the orders that repeat a pending export inside the site.
 	localRetryAt time.Duration
 	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
@@ -95,7 +97,13 @@ type requester struct {
 }
 
 func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans []block.Span) *requester {
-	return &requester{market: owner, local: local, budget: budget, spans: spans}
+	return &requester{market: owner, local: local, budget: budget, spans: spans, exhaustedAt: env.DistantPast}
+}
+
+// hasNoSource reports whether a recent last resort has found no address on any reachable host, and no earlier order has.
+func (r *requester) hasNoSource() bool {
+	isMatched := func(sent *sentOrder) bool { return sent.isAnswered && !sent.isLastResort && sent.countAwaited() > 0 }
+	return r.exhaustedAt >= r.host.Now()-RequestTimeout && !slices.ContainsFunc(r.orders, isMatched)
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -358,6 +366,11 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		r.localRetryAt = r.host.Now() + RequestTimeout
 	}
 	pending.applyResult(answer)
+	if !answer.Grant.IsEmpty() || answer.ReopenedCount > 0 {
+		r.exhaustedAt = env.DistantPast
+	} else if pending.isLastResort && pending.unsettledCount == 0 && !pending.hasGrant {
+		r.exhaustedAt = r.host.Now()
+	}
 	if !wasPending && answer.ExportCount > 0 && pending.exportCount > 0 && r.host.Now() < pending.sentAt+exportTimeout {
 		// The order has had the timeout of a grant, although it needs that of an export.
 		pending.state = awaitsExports

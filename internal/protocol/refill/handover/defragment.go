@@ -67,6 +67,8 @@ type fragment struct {
 func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy, scaledHostCount int) *Defragmenter {
 	d := &Defragmenter{host: host, sender: sender, policy: policy, scaledHostCount: scaledHostCount}
 	d.timer = newRoundTimer(host.Environment, d)
+	// A round publishes the pins as it merges the ranges.
+	host.Allocator.SetPinHandler(d.ScheduleRound)
 	host.State.Subscribe(func(change replica.Change) {
 		// A neighbor's change can complete the other half of one of the host's CIDRs.
 		if len(change.Changed) > 0 {

@@ -1,0 +1,131 @@
+package claims_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/simulator"
+)
+
+// pinOwnAddress gives host a static container with an address inside one of its ranges, and lets it publish the pin.
+func pinOwnAddress(t *testing.T, cluster *simulator.Cluster, host *simulator.Host) block.Offset {
+	offset := refilltest.FindLowestFree(host) + 9
+	require.NoError(t, host.Claim(offset).Wait().Err)
+	cluster.RunFor(refilltest.SettleTime)
+	return offset
+}
+
+func listFreePins(cluster *simulator.Cluster) (pinned []block.Offset) {
+	for _, host := range cluster.Hosts {
+		if host.IsServing() {
+			pinned = append(pinned, host.Node.Allocator.CopySpace().Pinned.ToArray()...)
+		}
+	}
+	return pinned
+}
+
+func hasPinnedRecord(host *simulator.Host) bool {
+	current := host.Node.Replica.Ring()
+	return slices.ContainsFunc(slices.Collect(current.Ranges(current.Span())), func(record ring.Record) bool { return record.IsPinned })
+}
+
+func TestPinFollowsItsAddressToTheNextOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		siteSize int
+		// moveSpace makes the first host of site give up its space.
+		moveSpace func(t *testing.T, operator *simulator.Host, site []*simulator.Host)
+	}{
+		"drain": {3, func(_ *testing.T, _ *simulator.Host, site []*simulator.Host) {
+			site[0].RunOnLoop("drain", func() { site[0].Node.Refill.SetRetiring(true) })
+			site[0].ReleaseAll()
+		}},
+		"leave":           {4, leaveSite},
+		"leave by export": {1, leaveSite},
+		"reclaim": {3, func(t *testing.T, operator *simulator.Host, site []*simulator.Host) {
+			require.NoError(t, operator.Reclaim(true, simulator.DestroyHosts(site[0])...).Wait().Err)
+		}},
+		"recover": {3, func(t *testing.T, operator *simulator.Host, site []*simulator.Host) {
+			simulator.DestroyHosts(site...)
+			require.NoError(t, operator.Recover().Wait().Err)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := refilltest.StartCluster(t, "10.32.0.0/23", 3, test.siteSize)
+			operator, site := cluster.Hosts[0], cluster.Hosts[3:]
+			previousID, offset := site[0].ID(), pinOwnAddress(t, cluster, site[0])
+			cluster.InterceptMessage = func(message *simulator.Message) {
+				// Gossip alone must deliver the pin.
+				if message.Kind != messaging.KindGrant {
+					message.Deliver()
+				}
+			}
+			test.moveSpace(t, operator, site)
+			cluster.RunFor(2 * time.Minute)
+			require.NotEqual(t, previousID, operator.Node.Replica.Ring().Lookup(offset).Owner)
+			require.Equal(t, []block.Offset{offset}, listFreePins(cluster))
+			refilltest.RequireQuiescence(t, cluster)
+			cluster.InterceptMessage = nil
+			require.Equal(t, 450, operator.AllocateMany(450))
+			require.NoError(t, operator.Claim(offset).Wait().Err)
+		})
+	}
+}
+
+func leaveSite(t *testing.T, _ *simulator.Host, site []*simulator.Host) {
+	site[0].ReleaseAll()
+	require.NoError(t, site[0].Leave().Wait().Err)
+}
+
+func TestRingDropsAPinThatHasEndedOrExpired(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, peer := cluster.Hosts[0], cluster.Hosts[1]
+	offset := pinOwnAddress(t, cluster, host)
+	require.True(t, hasPinnedRecord(peer))
+	host.ReleaseAll()
+	require.NoError(t, host.Import(offset).Wait().Err)
+	cluster.RunFor(refilltest.SettleTime)
+	require.False(t, hasPinnedRecord(peer))
+
+	host.ReleaseAll()
+	pinOwnAddress(t, cluster, host)
+	host.ReleaseAll()
+	cluster.RunFor(allocator.PinLifetime + time.Minute)
+	leaveSite(t, nil, cluster.Hosts)
+	cluster.RunFor(refilltest.SettleTime)
+	require.False(t, hasPinnedRecord(peer))
+}
+
+// A daemon of commit 6a547762 would read a pinned record as a grant of an unknown epoch.
+func TestNoRecordIsPinnedBeforeTheRaiseToVersion6(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, FoundingVersion: replica.Version5}, 3)
+	host, peer := sites[0][0], sites[0][1]
+	pinOwnAddress(t, cluster, host)
+	cluster.RunFor(time.Minute)
+	require.False(t, hasPinnedRecord(peer))
+	require.NoError(t, peer.RaiseVersion().Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.True(t, hasPinnedRecord(peer))
+}
+
+func TestLastResortLeavesAPinnedAddressWhileItsOwnerHasDeferredOnes(t *testing.T) {
+	cluster, _, peer, offset := startWithReleasedClaim(t)
+	for _, host := range cluster.Hosts {
+		host.RunOnLoop("defer all addresses", func() {
+			host.Node.Allocator.SetDeferred([]block.Span{host.Node.Replica.Ring().Span()})
+			host.Node.Allocator.SetAwaitingGrants(true)
+		})
+	}
+	cluster.RunFor(time.Second)
+	require.Equal(t, 2, peer.AllocateMany(2))
+	require.NoError(t, cluster.Hosts[0].Claim(offset).Wait().Err)
+}
