@@ -87,7 +87,7 @@ type requester struct {
 	refusedBy              hostid.Node
 	// isLastResort means that a request has waited long enough to take a pinned address.
 	isLastResort bool
-	// exhaustedAt is when a last resort was last refused, or env.DistantPast if an address has been found since.
+	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since.
 	exhaustedAt time.Duration
 	// localRetryAt delays the orders that repeat a pending export inside the site.
 	localRetryAt time.Duration
@@ -366,7 +366,7 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		r.localRetryAt = r.host.Now() + RequestTimeout
 	}
 	pending.applyResult(answer)
-	if !answer.Grant.IsEmpty() || answer.ReopenedCount > 0 {
+	if !answer.Grant.IsEmpty() {
 		r.exhaustedAt = env.DistantPast
 	} else if pending.isLastResort && pending.unsettledCount == 0 && !pending.hasGrant {
 		r.exhaustedAt = r.host.Now()
