@@ -34,6 +34,10 @@ type Releaser struct {
 	// While isRecovering, recovered holds the durable entries that have lost their pending ones.
 	isRecovering bool
 	recovered    []request.Attachment
+
+	// nextPass, which nextPassMutex guards, has not listed the spool yet. It is nil if no caller waits for one.
+	nextPassMutex sync.Mutex
+	nextPass      func() error
 }
 
 // Open returns a Releaser that has not applied anything yet. The daemon calls
@@ -45,9 +49,23 @@ func Open(host Host, runtimeDirectory, dataDirectory string, boot allocator.Boot
 }
 
 // ApplyPending applies the spool, and returns once the results are durable.
+// The callers that arrive during one pass share the next, so none waits for more than two syncs.
 func (r *Releaser) ApplyPending() error {
+	r.nextPassMutex.Lock()
+	if r.nextPass == nil {
+		r.nextPass = sync.OnceValue(r.runPass)
+	}
+	awaitPass := r.nextPass
+	r.nextPassMutex.Unlock()
+	return awaitPass()
+}
+
+func (r *Releaser) runPass() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.nextPassMutex.Lock()
+	r.nextPass = nil
+	r.nextPassMutex.Unlock()
 	attachments := slices.Clone(r.recovered)
 	paths, spoolErr := r.visitEntries(r.pending, func(entry spool.Entry) {
 		attachments = append(attachments, request.Attachment{ID: entry.ID, Namespace: allocator.Namespace(entry.Namespace)})

@@ -2,15 +2,22 @@ package release
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/platform/netns"
+	"ringlet/internal/protocol/request"
 	"ringlet/internal/runtime/cni/spool"
 	"ringlet/internal/runtime/runtimetest"
 )
@@ -104,4 +111,40 @@ func TestCorruptedEntryReleasesNothing(t *testing.T) {
 	require.NoError(t, f.ApplyPending())
 	require.Equal(t, []string{attachmentID}, f.host.ListIDs())
 	require.NoFileExists(t, paths[0])
+}
+
+// slowHost receives a DEL during each of its syncs.
+type slowHost struct{ runSync func() }
+
+func (h slowHost) ReleaseAttachments([]request.Attachment) error {
+	h.runSync()
+	return nil
+}
+
+func TestConcurrentCallersShareOneSync(t *testing.T) {
+	const callerCount = 50
+	directory := t.TempDir()
+	var syncCount, arrivedCount atomic.Int32
+	writeEntry := func() {
+		assert.NoError(t, spool.Locate(directory).Write(spool.Entry{ID: fmt.Sprint(syncCount.Load())}))
+	}
+	releaser := Open(slowHost{func() {
+		syncCount.Add(1)
+		writeEntry()
+		for arrivedCount.Load() < callerCount {
+			runtime.Gosched()
+		}
+		time.Sleep(20 * time.Millisecond)
+	}}, directory, t.TempDir(), 1, slog.New(slog.DiscardHandler))
+	writeEntry()
+	var callers sync.WaitGroup
+	for range callerCount {
+		callers.Go(func() {
+			arrivedCount.Add(1)
+			assert.NoError(t, releaser.ApplyPending())
+		})
+	}
+	callers.Wait()
+	// A caller that is preempted after it has counted itself may need a later pass.
+	require.Less(t, syncCount.Load(), int32(callerCount/2))
 }
