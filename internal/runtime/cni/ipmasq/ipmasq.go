@@ -24,8 +24,7 @@ func RemoveRules(attachment cni.Attachment, deadline time.Time) error {
 // removeIPTablesRules removes each `-A POSTROUTING -s ADDRESS -m comment --comment COMMENT -j CHAIN`, and CHAIN.
 func removeIPTablesRules(ctx context.Context, program string, attachment cni.Attachment) error {
 	comment := fmt.Sprintf("name: %q id: %q", attachment.Network, attachment.ContainerID)
-	// Unlike `iptables -S`, this does not wait for the xtables lock, which a container without rules does not need.
-	rules, _ := runProgram(ctx, program+"-save", "-t", "nat")
+	rules, _ := listIPTablesRules(ctx, program)
 	for rule := range strings.Lines(rules) {
 		var source, ruleComment, chain string
 		if _, err := fmt.Sscanf(rule, "-A POSTROUTING -s %s -m comment --comment %q -j %s", &source, &ruleComment, &chain); err != nil || ruleComment != comment {
@@ -38,6 +37,16 @@ func removeIPTablesRules(ctx context.Context, program string, attachment cni.Att
 		}
 	}
 	return nil
+}
+
+// listIPTablesRules returns at least the chain POSTROUTING. Its table may have tens of thousands of rules for Services.
+func listIPTablesRules(ctx context.Context, program string) (string, error) {
+	if version, err := runProgram(ctx, program, "--version"); err == nil && strings.Contains(version, "nf_tables") {
+		return runProgram(ctx, program, "-t", "nat", "-S", "POSTROUTING")
+	}
+	// The legacy backend reads the whole table anyway. Unlike `iptables -S`, this does not wait
+	// for the xtables lock, which a container without rules does not need.
+	return runProgram(ctx, program+"-save", "-t", "nat")
 }
 
 // removeNFTablesRules removes the rules that end in `comment "HASH, net: NETWORK, if: INTERFACE, id: CONTAINER" # handle N`.
