@@ -84,6 +84,8 @@ type AllocationRequest struct {
 	IsConfigured bool `json:"configured,omitempty"`
 	// IsImported lets garbage collection release the allocation once its container is gone.
 	IsImported bool `json:"imported,omitempty"`
+	// VacatedNamespace states that the ID's address is not in use in that namespace, which an earlier request has recorded.
+	VacatedNamespace Namespace `json:"vacated_netns,omitzero"`
 	// PodUID comes from the header of package poduid.
 	PodUID string `json:"-"`
 	// IsTimed is set by TimingHeader.

@@ -58,7 +58,7 @@ func (d *Daemon) ListAllocations() (api.AllocationList, error) {
 func (i *instance) allocateAddress(id string, body api.AllocationRequest, caller request.Caller) (reply api.Allocation, err error) {
 	allocation := request.Allocation{ID: id, IsClaim: body.Address != nil || body.IPv6Address != nil, IsConfigured: body.IsConfigured, Caller: caller}
 	allocation.Name, allocation.Namespace = body.Name, allocator.Namespace(body.Namespace)
-	allocation.PodUID = body.PodUID
+	allocation.PodUID, allocation.VacatedNamespace = body.PodUID, allocator.Namespace(body.VacatedNamespace)
 	allocation.Kind = container.SelectAPIKind(id, body.IsImported)
 	allocation.Pool, err = block.ParsePoolName(body.Pool)
 	if err != nil {

@@ -100,6 +100,27 @@ func TestSandboxThatNoRuntimeListsKeepsItsAddress(t *testing.T) {
 }
 
 // After a restart of its agent, Nomad repeats ADD in a new namespace, and sends DEL if that fails.
+func TestRepeatedAddInAnotherNamespaceWithoutAScan(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock, "--scan", "off")
+		for _, plugin := range []string{"bridge", vethPlugin} {
+			first, second := netnstest.Create(t, "/run", "first-"+plugin), netnstest.Create(t, "/run", "second-"+plugin)
+			// The daemon rejects this name, and must still learn the namespace.
+			call := pluginCall{mainPlugin: plugin, command: "ADD", containerID: plugin, namespacePath: first.Path, arguments: "IgnoreUnknown=1;K8S_POD_NAME=" + strings.Repeat("n", 513)}
+			address := host.addContainer(call)
+			task := startProcessIn(t, first)
+			call.namespacePath = second.Path
+			require.Contains(t, host.callPlugin(call).Msg, "cannot inspect")
+			host.deleteContainer(call)
+			first.Unmount()
+			require.Contains(t, host.callPlugin(call).Msg, "cannot inspect", "the process keeps the namespace without its path")
+			host.deleteContainer(call)
+			task.stopWithSignal(os.Kill)
+			require.Equal(t, address, host.addContainer(call))
+		}
+	})
+}
+
 func TestRepeatedAddInAnotherNamespace(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)

@@ -14,6 +14,7 @@ func (a *Allocator) SetBoot(boot Boot) {
 		a.applyBoot(boot)
 		a.appendEntry(entryBoot, encodeBoot(a.buffer[:0], boot))
 	}
+	a.indexUnreturned()
 }
 
 func (a *Allocator) applyBoot(boot Boot) {
@@ -47,6 +48,7 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	attributes.Network = cmp.Or(attributes.Network, existing.Network)
 	attributes.PodUID = cmp.Or(attributes.PodUID, existing.PodUID)
 	attributes.Pool, attributes.Identity = existing.Pool, a.selectIdentity(existing)
+	attributes.IsReturning = existing.IsReturning || (existing.Boot != a.boot && existing.buildReturnKey() != container.ReturnKey{})
 	isLaterImport := existing.Kind == container.KindPlain && attributes.Kind.IsImported()
 	if setsKind := allocation.IsNew || isLaterImport; !setsKind || attributes.Kind == 0 {
 		attributes.Kind = existing.Kind

@@ -13,11 +13,15 @@ import (
 )
 
 // A runtime releases a container's address when the machine shuts down, or just before it restarts the container
-// after a boot. The allocator remembers the former holder of each such address, and prefers that address for
-// the holder's first request in a later boot. That is only a choice among the free addresses: it holds none back.
+// after a boot, or it replaces the container without a release. In each case the address remains that container's first
+// choice until it has started in a later boot. That is only a choice among the addresses: it holds no free one back.
 
-// formerRetention is how long after a release, or a restart of the daemon, a snapshot keeps the former holder.
-const formerRetention = time.Hour
+const (
+	// formerRetention is how long after a release, or a restart of the daemon, a snapshot keeps the former holder.
+	formerRetention = time.Hour
+	// failedStartTimeout is how long after a request its release counts as a failed start. No runtime reports a success.
+	failedStartTimeout = 2 * time.Minute
+)
 
 type formerHolder struct {
 	*Allocation
@@ -25,14 +29,40 @@ type formerHolder struct {
 	releasedAt time.Duration
 }
 
+// hasFailedToReturn reports whether the release has ended a start that had got the address of an earlier boot.
+func (f *formerHolder) hasFailedToReturn() bool {
+	return f.IsReturning && f.releasedAt-f.RequestedAt < failedStartTimeout
+}
+
 // formerHolders has the latest released allocation of each key, until its address is allocated again.
 type formerHolders struct {
 	byKey    map[container.ReturnKey]*formerHolder
 	byOffset map[block.Offset]*formerHolder
+	// unreturned has the CNI allocations that were of an earlier boot when the daemon started. It has nil for an ambiguous key.
+	// It omits Docker's, whose later release would name only the address.
+	unreturned map[container.ReturnKey]*Allocation
+}
+
+func (a *Allocation) buildReturnKey() container.ReturnKey {
+	return container.BuildReturnKey(a.ID, a.Name, a.Network)
+}
+
+func (a *Allocator) indexUnreturned() {
+	a.formers.unreturned = map[container.ReturnKey]*Allocation{}
+	for _, allocation := range a.byOffset {
+		key := allocation.buildReturnKey()
+		if allocation.Boot == a.boot || allocation.Kind != container.KindCNI || key == (container.ReturnKey{}) {
+			continue
+		}
+		if _, isAmbiguous := a.formers.unreturned[key]; isAmbiguous {
+			allocation = nil
+		}
+		a.formers.unreturned[key] = allocation
+	}
 }
 
 func (f *formerHolders) addRelease(allocation *Allocation, now time.Duration) {
-	key := container.BuildReturnKey(allocation.ID, allocation.Name, allocation.Network)
+	key := allocation.buildReturnKey()
 	if key == (container.ReturnKey{}) {
 		return
 	}
@@ -60,32 +90,61 @@ func (e *FormerAddressError) Error() string {
 	return fmt.Sprintf("the container's former address at offset %d waits for a scan", e.Offset)
 }
 
-// findFormerOffset returns the address that the container of an ordinary request had in an earlier boot.
-func (a *Allocator) findFormerOffset(request Request) (_ block.Offset, isFound bool) {
-	former := a.formers.byKey[container.BuildReturnKey(request.ID, request.Name, request.Network)]
+// IsVacant reports whether allocation is of an earlier boot, and its container may have the address without another scan.
+func (a *Allocator) IsVacant(allocation Allocation) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isVacant(&allocation)
+}
+
+func (a *Allocator) isVacant(allocation *Allocation) bool {
+	return a.quarantined.IsVacant(allocation.Offset, allocation.Boot, allocation.Namespace)
+}
+
+// findFormer returns the allocation, released or vacant, whose address the container of request had in an earlier boot, or nil.
+func (a *Allocator) findFormer(request Request) *Allocation {
+	key := container.BuildReturnKey(request.ID, request.Name, request.Network)
+	if held := a.formers.unreturned[key]; held != nil && a.byID[held.ID] == held && a.isVacant(held) {
+		return held
+	}
+	former := a.formers.byKey[key]
 	if former == nil && request.Name != "" {
 		// An imported allocation has no name.
 		former = a.formers.byKey[container.BuildReturnKey(request.ID, "", "")]
 	}
-	if former == nil || former.Boot == a.boot || (request.Allowed != nil && !request.Allowed.Contains(former.Offset)) {
-		return 0, false
+	if former == nil || (former.Boot == a.boot && !former.hasFailedToReturn()) {
+		return nil
 	}
-	return former.Offset, true
+	return former.Allocation
+}
+
+// isUsableExcept reports whether the host owns offset, and only holds of ignored keep it from every ordinary request.
+func (a *Allocator) isUsableExcept(offset block.Offset, ignored ...hold.Reason) bool {
+	for reason := range hold.ReasonCount {
+		if reason.GetRule().Tier == hold.TierNever && !slices.Contains(ignored, reason) && a.holds.HasHold(reason, offset) {
+			return false
+		}
+	}
+	return a.holds.IsOwned(offset)
 }
 
 // selectFormerOrFree is selectFree, unless the former address of request is no riskier than that choice.
+// If the container's earlier ID still holds that address, it releases that allocation.
 func (a *Allocator) selectFormerOrFree(request Request, pool *poolState) (_ block.Offset, isFound bool, _ error) {
 	offset, isFound := a.selectFree(request, pool)
-	former, hasFormer := a.findFormerOffset(request)
-	deferred := pool.index.GetFree(hold.TierDeferred)
+	former := a.findFormer(request)
 	switch {
-	case !hasFormer, a.holds.FindIndex(former) != pool.index:
-	case pool.index.GetFree(hold.TierReady).Contains(former), pool.index.GetFree(hold.TierDelayed).Contains(former):
-		return former, true, nil
-	case isFound && deferred.Contains(offset) && deferred.Contains(former):
-		return former, true, nil
-	case request.AwaitsFormer && a.holds.HasHold(hold.Quarantined, former) && !a.quarantined.IsConfigured(former):
-		return 0, false, &FormerAddressError{former}
+	case former == nil, a.holds.FindIndex(former.Offset) != pool.index:
+	case request.Allowed != nil && !request.Allowed.Contains(former.Offset):
+	case !a.isUsableExcept(former.Offset, hold.Allocated, hold.Quarantined, hold.Cleanup):
+	case a.holds.HasHold(hold.Deferred, former.Offset) && (!isFound || !a.holds.HasHold(hold.Deferred, offset)):
+	case a.isUsableExcept(former.Offset), a.isVacant(former) && !a.holds.HasHold(hold.Cleanup, former.Offset):
+		if a.byOffset[former.Offset] == former {
+			a.releaseAllocation(former)
+		}
+		return former.Offset, true, nil
+	case request.AwaitsFormer && a.holds.HasHold(hold.Quarantined, former.Offset) && !a.quarantined.IsConfigured(former.Offset):
+		return 0, false, &FormerAddressError{former.Offset}
 	}
 	return offset, isFound, nil
 }
@@ -97,7 +156,7 @@ func (a *Allocator) captureFormers() (formers []quarantine.Release) {
 			a.formers.removeOffset(offset)
 			continue
 		}
-		attributes := Attributes{Name: former.Name, Network: former.Network}
+		attributes := Attributes{Name: former.Name, Network: former.Network, IsReturning: former.hasFailedToReturn()}
 		formers = append(formers, quarantine.Release{Offset: offset, ID: former.ID, Boot: former.Boot, Attributes: attributes})
 	}
 	return formers
@@ -111,6 +170,7 @@ func addFormerNames(quarantined, formers []quarantine.Release) {
 		})
 		if isFound {
 			quarantined[index].Name, quarantined[index].Network = former.Name, former.Network
+			quarantined[index].IsReturning = former.IsReturning
 		}
 	}
 }

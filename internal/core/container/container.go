@@ -42,4 +42,6 @@ type Attributes struct {
 	// Identity distinguishes the allocation from every other one of its ID and address, also after a restart.
 	// It is 0 while the history is off. A daemon that does not know it can only drop it.
 	Identity uint64 `cbor:"23,keyasint,omitempty"`
+	// IsReturning means that the container had this address in an earlier boot.
+	IsReturning bool `cbor:"31,keyasint,omitempty"`
 }

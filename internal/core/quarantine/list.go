@@ -113,6 +113,8 @@ type List struct {
 	// started holds the addresses that a scan has found since their latest request, and
 	// unrequested the allocated ones without a request since the latest scan began.
 	started, unrequested block.Set
+	// unfound holds the addresses that a complete scan has missed since their latest request, and no later scan has found.
+	unfound block.Set
 
 	// scanCount counts the scans that have begun, and unscanned the entries since the latest of them.
 	scanCount uint64
@@ -163,9 +165,8 @@ func (l *List) AddRelease(release Release) {
 
 func (l *List) addRecord(release Release) {
 	offset := release.Offset
-	hasOwnNamespace := release.Namespace.IsKnown() && !release.Namespace.Matches(l.hostNamespace)
 	// Docker moves each interface from the host, which gives its namespace a peer ID. So every scan reads it.
-	isUnlocated := !hasOwnNamespace && release.Kind != container.KindDocker
+	isUnlocated := !l.isContainerNamespace(release.Namespace) && release.Kind != container.KindDocker
 	entry := Entry{Offset: offset, ReleasedID: release.ID, Namespace: release.Namespace, Since: l.config.Loop.Now()}
 	l.preserveForSnapshot(offset)
 	l.lastNumber++
@@ -181,6 +182,18 @@ func (l *List) addRecord(release Release) {
 	l.unreserved.Remove(offset)
 	l.configured.Remove(offset)
 	l.holds.AddHold(hold.Quarantined, offset)
+}
+
+func (l *List) isContainerNamespace(namespace container.Namespace) bool {
+	return namespace.IsKnown() && !namespace.Matches(l.hostNamespace)
+}
+
+// IsVacant reports whether the container that returns to offset needs no further scan. That is so if its last
+// holder's namespace has ended with an earlier boot, and a complete scan has missed the address. No request has got
+// it since, so it is as unlikely to be on an interface as a free one. offset may be allocated or quarantined.
+func (l *List) IsVacant(offset block.Offset, boot container.Boot, namespace container.Namespace) bool {
+	return boot != l.config.GetBoot() && l.isContainerNamespace(namespace) &&
+		l.unfound.Contains(offset) && l.records[offset].configurationTimeout == 0
 }
 
 // AddUnreserved quarantines offsets, which have just become free. They may be on an
@@ -212,6 +225,7 @@ func (l *List) RecordAllocation(offset block.Offset) {
 func (l *List) RecordRequest(offset block.Offset) {
 	l.started.Remove(offset)
 	l.unrequested.Remove(offset)
+	l.unfound.Remove(offset)
 }
 
 // ReplayPass records that the replayed release of offset had passed. The address still waits for the first scan.

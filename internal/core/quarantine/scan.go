@@ -166,6 +166,10 @@ func (q *Quarantine) FinishScan(ticket Ticket, configured *block.Set, isComplete
 	found.AddMany(ticket.Attached)
 	found.Subtract(&q.exempt)
 	list.addFound(found)
+	if isComplete {
+		list.unfound.Or(&list.unrequested.Bitmap)
+	}
+	list.unfound.Subtract(found)
 	if isComplete && ticket.scanCount > list.unreservedScanCount {
 		q.holds.RemoveHolds(hold.Quarantined, &list.unreserved)
 		list.unreserved = block.Set{}

@@ -26,7 +26,12 @@ func (r Reference) MayHaveThread() bool {
 		}
 		for _, thread := range threads {
 			var status unix.Stat_t
-			if err := unix.Stat(directory+thread.Name()+"/ns/net", &status); !hasExited(err) && (err != nil || status.Ino == r.Inode) {
+			path := directory + thread.Name() + "/ns/net"
+			if err := unix.Stat(path, &status); hasExited(err) || (err == nil && status.Ino != r.Inode) {
+				continue
+			}
+			// If the namespace is gone, another may have its inode.
+			if current, err := Identify(path); err != nil || r.mayEqual(current) {
 				return true
 			}
 		}

@@ -25,6 +25,8 @@ type Allocation struct {
 	Allowed *block.Set
 	// Attributes.Pool is the only pool whose addresses the request accepts.
 	allocator.Attributes
+	// VacatedNamespace states that the address of ID is not in use in that namespace. It counts only if a restricted scan misses it.
+	VacatedNamespace allocator.Namespace
 	// Replacer, if not nil, lets a claim take its address from a container that is gone.
 	Replacer Replacer
 	// Caller may be nil.
@@ -55,8 +57,8 @@ type allocationCall struct {
 	number uint64
 	callDeadlines
 	callDelays
-	refusalDueAt                            time.Duration
-	hasWaited, hasScanned, hasAwaitedFormer bool
+	refusalDueAt                                                 time.Duration
+	hasWaited, hasScanned, hasAwaitedFormer, hasAwaitedFirstScan bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
 	isReattaching bool
 	// hasEnded is set as the call leaves the rollbackTable, after which its Caller may serve another request.

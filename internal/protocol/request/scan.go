@@ -66,6 +66,7 @@ func (s *Service) Scan() (scan gate.Scan, err error) {
 // checkNamespace precedes assignAddress. A repeated request from another namespace
 // gets the ID's address only if a scan finds it in no namespace but that one. The recorded namespace
 // also counts if it is a sandbox, or if no scan has found the address yet: a paused plugin may still configure it.
+// For an allocation of an earlier boot, the daemon's first scan suffices.
 func (c *allocationCall) checkNamespace(err error) {
 	if err == nil && c.Namespace.IsKnown() {
 		err = c.path.namespaces.addCall(c)
@@ -74,32 +75,54 @@ func (c *allocationCall) checkNamespace(err error) {
 		c.assignAddress(err)
 		return
 	}
-	existing, found := c.path.node.Allocator.LookupID(c.ID)
+	local := c.path.node.Allocator
+	existing, found := local.LookupID(c.ID)
 	// An inode without a cookie may have been reused, but only after its namespace had gone.
-	if !found || existing.Namespace.Matches(c.Namespace) {
+	if !found || existing.Namespace.Matches(c.Namespace) || local.IsVacant(existing) {
 		c.assignAddress(nil)
 		return
 	}
 	c.hasWaited = true
 	c.beginWait(&c.delays.Gate)
-	c.path.awaitScan(c.arrival, c.path.node.Allocator.Quarantine.AwaitFastScan, func(scan gate.Scan, err error) {
-		if scan.Err != nil {
-			err = fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
-		}
-		possibleHolders := scan.Namespaces
-		if c.path.node.Allocator.Quarantine.HasStarted(existing.Offset) {
-			possibleHolders = scan.Sandboxes
-		}
-		if existing.Boot == c.path.node.Allocator.GetBoot() && !existing.Namespace.Matches(scan.Host) && slices.ContainsFunc(possibleHolders, existing.Namespace.Matches) {
-			err = fmt.Errorf("%w: %q got its address for the network namespace %q, which still exists; release the ID first", allocator.ErrAddressInUse, c.ID, existing.Namespace.Path)
-		}
-		for _, other := range scan.Configured[existing.Offset] {
-			if !other.Matches(c.Namespace) {
-				err = fmt.Errorf("%w: the address of %q is still on an interface in the network namespace %q", allocator.ErrAddressInUse, c.ID, other.Path)
-			}
+	if existing.Boot != local.GetBoot() && !c.hasAwaitedFirstScan && local.Counts().IsUnscanned {
+		c.hasAwaitedFirstScan = true
+		awaitFirstScan := func(callback func()) { local.Quarantine.AwaitGate(block.NewSet(), callback) }
+		c.path.awaitScan(c.arrival, awaitFirstScan, func(_ gate.Scan, err error) { c.checkNamespace(err) })
+		return
+	}
+	c.path.awaitScan(c.arrival, local.Quarantine.AwaitFastScan, func(scan gate.Scan, err error) {
+		if err == nil {
+			err = c.checkMove(existing, scan)
 		}
 		c.assignAddress(err)
 	})
+}
+
+// checkMove returns an error unless scan permits the address of existing to move to the request's namespace.
+func (c *allocationCall) checkMove(existing allocator.Allocation, scan gate.Scan) error {
+	for _, other := range scan.Configured[existing.Offset] {
+		if !other.Matches(c.Namespace) {
+			return fmt.Errorf("%w: the address of %q is still on an interface in the network namespace %q", allocator.ErrAddressInUse, c.ID, other.Path)
+		}
+	}
+	local, recorded := c.path.node.Allocator, existing.Namespace
+	possibleHolders := scan.Namespaces
+	if local.Quarantine.HasStarted(existing.Offset) {
+		possibleHolders = scan.Sandboxes
+	}
+	mayExist := existing.Boot == local.GetBoot() && recorded.IsKnown() && !recorded.Matches(scan.Host)
+	isUninspected := scan.Restriction != "" && !slices.ContainsFunc(scan.Namespaces, recorded.Matches)
+	switch {
+	case mayExist && slices.ContainsFunc(possibleHolders, recorded.Matches):
+		return fmt.Errorf("%w: %q got its address for the network namespace %q, which still exists; release the ID first", allocator.ErrAddressInUse, c.ID, recorded.Path)
+	case scan.Err != nil:
+		return fmt.Errorf("%w: the namespace scan is incomplete: %w", allocator.ErrNotReady, scan.Err)
+	case mayExist && isUninspected && !recorded.Matches(c.VacatedNamespace):
+		return fmt.Errorf("%w: %q got its address for the network namespace %q, which the daemon cannot inspect (%s); release the ID first",
+			allocator.ErrAddressInUse, c.ID, recorded.Path, scan.Restriction)
+	default:
+		return nil
+	}
 }
 
 // retryAfterScan reports whether err may change with a scan, and if so repeats the request after one.

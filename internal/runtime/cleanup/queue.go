@@ -97,9 +97,11 @@ func (q *Queue) queueFlows(ticket quarantine.Ticket, scan gate.Scan) {
 	held.AndNot(&ticket.Gated.Bitmap)
 	var passed []block.Offset
 	for _, released := range gated {
+		_, isAllocated := q.local.LookupOffset(released.Offset)
 		switch offset := released.Offset; {
 		// An earlier scan may have missed the address, because its search was pending.
-		case isFoundInScan(offset, scan):
+		// An address that is allocated again has gone to its returning container, whose new flows must stay.
+		case isFoundInScan(offset, scan), isAllocated:
 			q.flows.cancelDeletion(offset)
 			held.Add(offset)
 		// A restart gates addresses again that have long been in use on other hosts, or on the machine that they are reserved for.

@@ -23,6 +23,8 @@ type addRequest struct {
 	families []int
 	// namespace is zero if CNI_NETNS is not visible.
 	namespace netns.Reference
+	// vacatedNamespace, unless zero, is the namespace of an earlier ADD, which no longer uses the address.
+	vacatedNamespace netns.Reference
 	// mayHoldAddress means that the daemon has granted the request, has failed to save it, or has not answered.
 	mayHoldAddress bool
 	// attached holds the granted addresses that an earlier ADD has put on the container's interface.
@@ -112,8 +114,11 @@ func (c *invocation) allocateAddresses(request *addRequest, overlap overlappedWo
 	}
 	c.overlap = overlap
 	allocation, err := c.requestAllocation(request)
-	if getErrorCode(err) == codeAddressInUse && c.detachLeakedNamespace(request) {
-		allocation, err = c.requestAllocation(request)
+	if getErrorCode(err) == codeAddressInUse {
+		if earlier, isVacated := c.vacateEarlierNamespace(request); isVacated {
+			request.vacatedNamespace = earlier
+			allocation, err = c.requestAllocation(request)
+		}
 	}
 	// After storage_failed, the daemon may stop before it has saved its rollback.
 	request.mayHoldAddress = err == nil || c.isReplyMissing || getErrorCode(err) == codeIOFailure

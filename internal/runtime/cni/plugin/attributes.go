@@ -10,22 +10,26 @@ import (
 
 // requestAllocation sends the PUT of an ADD, with the attributes of the container.
 func (c *invocation) requestAllocation(request *addRequest) (*fastjson.Value, error) {
-	body, required := c.describeContainer(request.namespace), c.arena.NewObject()
+	body := c.describeContainer(request.namespace)
 	if request.pool != "" {
 		body.Set("pool", c.encodeString(request.pool))
-		required.Set("pool", c.encodeString(request.pool))
 	}
 	for index, address := range request.static {
 		if address.IsValid() {
-			key, value := families[index].keyPrefix+"address", c.arena.NewString(address.String())
-			body.Set(key, value)
-			required.Set(key, value)
+			body.Set(families[index].keyPrefix+"address", c.arena.NewString(address.String()))
 		}
 	}
+	if request.vacatedNamespace.Inode != 0 {
+		body.Set("vacated_netns", c.encodeNamespace(request.vacatedNamespace))
+	}
 	reply, err := c.callDaemon("PUT", formatAllocationPath(request.id), body.String())
-	if getErrorCode(err) == codeInvalidConfig {
-		// No start may fail for an attribute, such as a name that is too long.
-		return c.callDaemon("PUT", formatAllocationPath(request.id), required.String())
+	// No start may fail for an attribute, such as a name that is too long, or a field that an older daemon rejects.
+	// The namespace is omitted last, because the daemon needs it to refuse a repetition from another one.
+	for _, key := range []string{"name", "vacated_netns", "netns"} {
+		if getErrorCode(err) == codeInvalidConfig && body.Exists(key) {
+			body.Del(key)
+			reply, err = c.callDaemon("PUT", formatAllocationPath(request.id), body.String())
+		}
 	}
 	return reply, err
 }

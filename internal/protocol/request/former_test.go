@@ -1,0 +1,136 @@
+package request_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/container"
+	"ringlet/internal/protocol/request"
+)
+
+const oldSandboxID, newSandboxID = "cni/pods/old/eth0", "cni/pods/new/eth0"
+
+func newPodRequest(id string, inode uint64) request.Allocation {
+	attributes := allocator.Attributes{Name: "shop/web", Kind: container.KindCNI, Namespace: allocator.Namespace{Inode: inode}}
+	return request.Allocation{ID: id, Attributes: attributes}
+}
+
+// runRequest returns the offset that allocation gets within timeout.
+func (f *fixture) runRequest(t *testing.T, allocation request.Allocation, timeout time.Duration) block.Offset {
+	t.Helper()
+	outcome := f.startAllocation(allocation)
+	f.cluster.RunFor(timeout)
+	f.endAllSyncs()
+	require.Equal(t, newSuccess(allocation.ID), outcome)
+	allocated, _ := f.node.Allocator.LookupID(allocation.ID)
+	return allocated.Offset
+}
+
+func (f *fixture) releaseID(id string) {
+	f.startRelease(id, nil)
+	f.endAllSyncs()
+}
+
+// beginBoot makes every allocation one of an earlier boot, and waits for a scan.
+func (f *fixture) beginBoot() {
+	f.node.Allocator.SetBoot(f.node.Allocator.GetBoot() + 1)
+	f.cluster.RunFor(2 * time.Minute)
+}
+
+func newBootedFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.beginBoot()
+	return f
+}
+
+func TestReturningContainerNeedsNoSecondScan(t *testing.T) {
+	for name, test := range map[string]struct {
+		id         string
+		isReleased bool
+	}{
+		"repeated ADD": {oldSandboxID, false},
+		"DEL and ADD":  {newSandboxID, true},
+		"replacement":  {newSandboxID, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newBootedFixture(t)
+			expected := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+			f.beginBoot()
+			f.hosts[0].Kernel.ScanDuration = time.Minute
+			if test.isReleased {
+				f.releaseID(oldSandboxID)
+			}
+			require.Equal(t, expected, f.runRequest(t, newPodRequest(test.id, 8), 0))
+			require.Equal(t, test.id == oldSandboxID, f.isAllocated(oldSandboxID))
+		})
+	}
+}
+
+func TestReturningContainerDoesNotGetAnAddressThatMayBeInUse(t *testing.T) {
+	for name, occupyAddress := range map[string]func(*fixture, block.Offset){
+		"found by the first scan": func(f *fixture, offset block.Offset) {
+			f.hosts[0].Kernel.Configured.Add(offset)
+			f.beginBoot()
+		},
+		"found by a later scan": func(f *fixture, offset block.Offset) {
+			f.beginBoot()
+			f.hosts[0].Kernel.Configured.Add(offset)
+			f.cluster.RunFor(2 * time.Minute)
+		},
+		"requested in this boot": func(f *fixture, _ block.Offset) {
+			f.beginBoot()
+			f.runRequest(t, newPodRequest(oldSandboxID, 9), 0)
+			f.cluster.RunFor(2 * time.Minute)
+		},
+		"name of two containers": func(f *fixture, _ block.Offset) {
+			f.runRequest(t, newPodRequest("cni/pods/twin/eth0", 9), 0)
+			f.beginBoot()
+		},
+	} {
+		f := newBootedFixture(t)
+		former := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+		occupyAddress(f, former)
+		require.NotEqual(t, former, f.runRequest(t, newPodRequest(newSandboxID, 8), time.Second), name)
+		require.True(t, f.isAllocated(oldSandboxID), name)
+	}
+}
+
+func TestFailedStartsDoNotEndTheReturn(t *testing.T) {
+	f := newBootedFixture(t)
+	expected := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+	f.beginBoot()
+	refused := f.startAllocation(newPodRequest(oldSandboxID, 8))
+	f.endSync(errDisk)
+	require.ErrorIs(t, refused.Err, errDisk)
+	f.releaseID(oldSandboxID)
+	require.Equal(t, expected, f.runRequest(t, newPodRequest(oldSandboxID, 9), time.Second))
+}
+
+func TestReturningContainerGetsItsPinnedAddress(t *testing.T) {
+	f := newBootedFixture(t)
+	reload := newPodRequest(oldSandboxID, 7)
+	reload.IsClaim, reload.Offset = true, f.runRequest(t, reload, 0)
+	f.releaseID(oldSandboxID)
+	f.runRequest(t, reload, time.Second)
+	f.releaseID(oldSandboxID)
+	f.beginBoot()
+	require.Equal(t, reload.Offset, f.runRequest(t, newPodRequest(oldSandboxID, 8), 0))
+}
+
+func TestRestrictedScanDoesNotShowThatANamespaceIsGone(t *testing.T) {
+	f := newBootedFixture(t)
+	f.hosts[0].Kernel.Restriction = "restricted"
+	expected := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+	moved := newPodRequest(oldSandboxID, 8)
+	for _, moved.VacatedNamespace.Inode = range []uint64{0, 9} {
+		outcome := f.startAllocation(moved)
+		f.cluster.RunFor(time.Second)
+		require.ErrorIs(t, outcome.Err, allocator.ErrAddressInUse)
+	}
+	moved.VacatedNamespace.Inode = 7
+	require.Equal(t, expected, f.runRequest(t, moved, time.Second))
+}
