@@ -1,28 +1,30 @@
 package containers
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"ringlet/internal/testing/knownbug"
 )
 
-func TestNetworkReloadKeepsAReservedAddress(t *testing.T) {
+func TestNetworkReloadKeepsAnAddressThatIsReservedOrInAPool(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
-		_, call := newVethContainer(t, "web")
-		call.arguments = "IP=10.40.0.9"
-		host.attachContainer(call)
+		_, reserved := newVethContainer(t, "reserved")
+		_, pooled := newVethContainer(t, "pooled")
+		reserved.arguments, pooled.arguments = "IP=10.40.0.9", "IP=10.41.0.9"
+		host.attachContainer(reserved)
+		host.attachContainer(pooled)
 		host.runRinglet("reserve", "10.40.0.9/32")
-		host.deleteContainer(call)
-		var violation error
-		if result := host.runPluginCommand("ADD", call); result.Code != 0 {
-			violation = fmt.Errorf("the ADD of the reload failed: %+v", result)
-		}
-		knownbug.ExpectFailure(t, "N243", violation, "reserved")
+		host.runRinglet("pool", "add", "payments", "10.41.0.0/24")
+		host.deleteContainer(reserved)
+		require.Contains(t, host.runRinglet("lookup", "10.40.0.9"), "cni/pods/reserved/eth0")
+		require.Contains(t, host.runRinglet("reserve", "10.40.0.9/32"), "cni/pods/reserved/eth0")
+		host.attachContainer(reserved)
+		host.deleteContainer(pooled)
+		host.attachContainer(pooled)
+		require.ElementsMatch(t, []string{"10.40.0.9", "10.41.0.9"}, host.listAddresses())
+		host.runRinglet("check")
 	})
 }
 

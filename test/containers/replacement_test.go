@@ -40,6 +40,21 @@ func TestStaticAddressOfAGoneContainerMovesToAnotherHost(t *testing.T) {
 	})
 }
 
+func TestReplacementRemovesThePortMappingsOfTheGoneContainerFirst(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		namespace, call := newVethContainer(t, "web")
+		call.arguments, call.fields = "IP=10.40.0.9", portMappings
+		host.attachContainer(call)
+		destroyNamespace(t, namespace)
+		require.Contains(t, listOwnMappings(t), "8080")
+		_, replacement := newVethContainer(t, "replacement")
+		replacement.arguments = call.arguments
+		waitUntil(t, "the replacement starts", func() bool { return host.runPluginCommand("ADD", replacement).Code == 0 })
+		require.NotContains(t, listOwnMappings(t), "8080")
+	})
+}
+
 func TestRefusedStaticRequestAfterARebootKeepsTheHolder(t *testing.T) {
 	for _, cause := range []string{"unconfirmed host", "claimant has an address"} {
 		t.Run(cause, func(t *testing.T) {

@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"fmt"
+	"slices"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
@@ -32,6 +33,8 @@ type Request struct {
 	AcceptsPinned bool
 	// Name and Network are the container's attributes. An ordinary request prefers its address of an earlier boot.
 	Name, Network string
+	// Namespace is the container's. With it, a named request can complete a network reload.
+	Namespace Namespace
 	// AwaitsFormer permits a *FormerAddressError.
 	AwaitsFormer bool
 }
@@ -93,6 +96,8 @@ func (a *Allocator) selectOffset(request Request) (block.Offset, error) {
 // checkClaim returns an error unless a named request may have its address now.
 func (a *Allocator) checkClaim(request Request) error {
 	named := hold.NamedRequest{IsStatic: request.IsStatic, IsConfigured: request.IsConfigured}
+	named.Waived = a.listWaivedHolds(request)
+	request.SkipsPoolCheck = request.SkipsPoolCheck || slices.Contains(named.Waived, hold.PoolChange)
 	reason, isRefused := a.holds.FindRefusal(request.Offset, named)
 	existing, poolErr := a.byID[request.ID], a.checkNamedPool(request)
 	switch {
@@ -126,7 +131,9 @@ func (a *Allocator) createAllocation(request Request, offset block.Offset) *Allo
 		a.postPinChange()
 	}
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
+	isReturning := a.findReleasedFormer(request, offset) != nil
 	allocation := a.applyAssign(id, offset)
+	allocation.IsReturning = isReturning
 	if request.Pool != block.DefaultPool {
 		a.recordPool(allocation, request.Pool)
 	}

@@ -27,6 +27,9 @@ type formerHolder struct {
 	*Allocation
 	key        container.ReturnKey
 	releasedAt time.Duration
+	// reloadDeadline and wasReserved are set by permitReload.
+	reloadDeadline time.Duration
+	wasReserved    bool
 }
 
 // hasFailedToReturn reports whether the release has ended a start that had got the address of an earlier boot.
@@ -72,7 +75,7 @@ func (f *formerHolders) addRelease(allocation *Allocation, now time.Duration) {
 	if earlier := f.byKey[key]; earlier != nil {
 		f.removeOffset(earlier.Offset)
 	}
-	added := &formerHolder{allocation, key, now}
+	added := &formerHolder{Allocation: allocation, key: key, releasedAt: now}
 	f.byKey[key], f.byOffset[allocation.Offset] = added, added
 }
 
@@ -116,6 +119,22 @@ func (a *Allocator) findFormer(request Request) *Allocation {
 		return nil
 	}
 	return former.Allocation
+}
+
+// findReleasedFormer is findFormer for a released allocation of offset.
+func (a *Allocator) findReleasedFormer(request Request, offset block.Offset) *Allocation {
+	if former := a.formers.byOffset[offset]; former != nil && former.Allocation == a.findFormer(request) {
+		return former.Allocation
+	}
+	return nil
+}
+
+// listWaivedHolds returns the holds that do not refuse a named request, because its container was the last holder.
+func (a *Allocator) listWaivedHolds(request Request) []hold.Reason {
+	if former := a.findReleasedFormer(request, request.Offset); former != nil && a.isVacant(former) {
+		return []hold.Reason{hold.Quarantined}
+	}
+	return a.listReloadWaivers(request)
 }
 
 // isUsableExcept reports whether the host owns offset, and only holds of ignored keep it from every ordinary request.

@@ -86,3 +86,17 @@ func TestSnapshotDropsAnExpiredFormerHolder(t *testing.T) {
 	require.Empty(t, f.CaptureSnapshot(func() {}).formers)
 	require.Empty(t, f.formers.byKey)
 }
+
+func TestFailedReturnSurvivesARestart(t *testing.T) {
+	request := Request{ID: "cni/pods/first/eth0", Name: "web", AwaitsFormer: true}
+	f := newFixture(t, block.NewSpan(2, 10))
+	f.SetBoot(1)
+	f.allocateAndRelease(t, Request{ID: "filler"})
+	former := f.allocateAndRelease(t, request)
+	f.SetBoot(2)
+	require.Equal(t, former, f.allocateAndRelease(t, request))
+	for _, restored := range f.restoreInBoot(t, 2) {
+		_, err := restored.Allocate(request)
+		require.Equal(t, &FormerAddressError{former}, err)
+	}
+}

@@ -66,6 +66,7 @@ func (a *Allocator) MarkStarting(id string, timeout time.Duration) {
 func (a *Allocator) releaseAllocation(allocation *Allocation) {
 	a.appendEntry(entryRelease, encodeOffset(a.buffer[:0], allocation.Offset))
 	a.applyRelease(allocation.Offset)
+	a.permitReload(allocation)
 	a.recordEvent(allocation, Released)
 	a.checkWatches()
 }

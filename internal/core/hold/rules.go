@@ -121,6 +121,8 @@ type NamedRequest struct {
 	IsStatic bool
 	// IsConfigured means that the interface that has the address, or may hide it, is the requester's own.
 	IsConfigured bool
+	// Waived lists the holds that do not apply, because the requester was the address's last holder.
+	Waived []Reason
 }
 
 func (a NamedAccess) permitsRequest(request NamedRequest) bool {

@@ -2,6 +2,7 @@ package hold
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -116,7 +117,7 @@ func (t *Table) DisownSpan(span block.Span) {
 // FindRefusal returns the first hold on offset that does not permit request.
 func (t *Table) FindRefusal(offset block.Offset, request NamedRequest) (_ Reason, isRefused bool) {
 	for reason := range ReasonCount {
-		if !rules[reason].Named.permitsRequest(request) && t.HasHold(reason, offset) {
+		if !rules[reason].Named.permitsRequest(request) && t.HasHold(reason, offset) && !slices.Contains(request.Waived, reason) {
 			return reason, true
 		}
 	}

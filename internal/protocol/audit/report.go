@@ -185,6 +185,8 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		claimed.Or(&space.Held.Bitmap)
 		if request.HeldPool != nil {
 			space.Held = a.local.CollectPoolAllocations(*request.HeldPool)
+		} else if !request.HeldSpan.IsEmpty() {
+			space.Held = a.local.CollectHeldOrReloadable()
 		}
 		// The container of an address without an allocation belongs to no pool.
 		if request.HeldPool == nil || *request.HeldPool == block.DefaultPool {
@@ -208,14 +210,14 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 		a.takeSnapshot(request.SnapshotID)
 	}
 	for _, offset := range request.Offsets {
-		if allocation, isHeld := a.local.LookupOffset(offset); isHeld || space.Owned.Contains(offset) {
+		if allocation, isHeld := a.local.LookupOffsetOrReload(offset); isHeld || space.Owned.Contains(offset) {
 			_, isUsed := a.local.LookupHolder(offset)
 			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name, isUsed && !isHeld})
 		}
 	}
 	for held := space.Held.Iterator(); !request.HeldSpan.IsEmpty() && held.HasNext() && len(answer.Holdings) < MaxSuspectCount; {
 		if offset := held.Next(); request.HeldSpan.Contains(offset) {
-			allocation, isHeld := a.local.LookupOffset(offset)
+			allocation, isHeld := a.local.LookupOffsetOrReload(offset)
 			answer.Holdings = append(answer.Holdings, holding{offset, allocation.ID, allocation.Name, !isHeld})
 		}
 	}

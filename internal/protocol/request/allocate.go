@@ -84,7 +84,7 @@ func (p *Path) Allocate(request Allocation, done func(Result, error)) {
 func (c *allocationCall) buildRequest() allocator.Request {
 	return allocator.Request{
 		ID: c.ID, Pool: c.Pool, IsClaim: c.IsClaim, Offset: c.Offset, Allowed: c.Allowed, Name: c.Name, Network: c.Network,
-		IsStatic: c.isStatic(), IsConfigured: c.IsConfigured || c.isReattaching,
+		Namespace: c.Namespace, IsStatic: c.isStatic(), IsConfigured: c.IsConfigured || c.isReattaching,
 	}
 }
 

@@ -1,6 +1,8 @@
 package request_test
 
 import (
+	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/container"
 	"ringlet/internal/protocol/request"
+	"ringlet/internal/testing/knownbug"
 )
 
 const oldSandboxID, newSandboxID = "cni/pods/old/eth0", "cni/pods/new/eth0"
@@ -49,12 +52,13 @@ func newBootedFixture(t *testing.T) *fixture {
 
 func TestReturningContainerNeedsNoSecondScan(t *testing.T) {
 	for name, test := range map[string]struct {
-		id         string
-		isReleased bool
+		id                  string
+		isReleased, isClaim bool
 	}{
-		"repeated ADD": {oldSandboxID, false},
-		"DEL and ADD":  {newSandboxID, true},
-		"replacement":  {newSandboxID, false},
+		"repeated ADD":       {oldSandboxID, false, false},
+		"DEL and ADD":        {newSandboxID, true, false},
+		"DEL and static ADD": {newSandboxID, true, true},
+		"replacement":        {newSandboxID, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newBootedFixture(t)
@@ -64,7 +68,9 @@ func TestReturningContainerNeedsNoSecondScan(t *testing.T) {
 			if test.isReleased {
 				f.releaseID(oldSandboxID)
 			}
-			require.Equal(t, expected, f.runRequest(t, newPodRequest(test.id, 8), 0))
+			returning := newPodRequest(test.id, 8)
+			returning.IsClaim, returning.Offset = test.isClaim, expected
+			require.Equal(t, expected, f.runRequest(t, returning, 0))
 			require.Equal(t, test.id == oldSandboxID, f.isAllocated(oldSandboxID))
 		})
 	}
@@ -103,11 +109,19 @@ func TestFailedStartsDoNotEndTheReturn(t *testing.T) {
 	f := newBootedFixture(t)
 	expected := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
 	f.beginBoot()
-	refused := f.startAllocation(newPodRequest(oldSandboxID, 8))
-	f.endSync(errDisk)
-	require.ErrorIs(t, refused.Err, errDisk)
-	f.releaseID(oldSandboxID)
+	// The first request repeats the allocation, and the second creates one.
+	for range 2 {
+		refused := f.startAllocation(newPodRequest(oldSandboxID, 8))
+		f.cluster.RunFor(time.Second)
+		f.endSync(errDisk)
+		f.releaseID(oldSandboxID)
+		require.ErrorIs(t, refused.Err, errDisk)
+	}
 	require.Equal(t, expected, f.runRequest(t, newPodRequest(oldSandboxID, 9), time.Second))
+
+	f.cluster.RunFor(2 * time.Minute)
+	f.releaseID(oldSandboxID)
+	require.NotEqual(t, expected, f.runRequest(t, newPodRequest(oldSandboxID, 10), time.Second), "the container has run in this boot")
 }
 
 func TestReturningContainerGetsItsPinnedAddress(t *testing.T) {
@@ -133,4 +147,56 @@ func TestRestrictedScanDoesNotShowThatANamespaceIsGone(t *testing.T) {
 	}
 	moved.VacatedNamespace.Inode = 7
 	require.Equal(t, expected, f.runRequest(t, moved, time.Second))
+}
+
+func TestOnlyATimelyReloadTakesAReservedAddressBack(t *testing.T) {
+	f := newBootedFixture(t)
+	reload := newPodRequest(oldSandboxID, 7)
+	reload.IsClaim, reload.Offset = true, f.runRequest(t, reload, 0)
+	reservation := block.Reservation{Prefix: netip.PrefixFrom(f.node.Allocator.Plan().ToAddress(reload.Offset), 32)}
+	require.NoError(t, f.hosts[0].ChangePlan(block.Change{Reserved: &reservation}).Wait().Err)
+	f.releaseID(oldSandboxID)
+	f.runRequest(t, reload, time.Second)
+
+	f.releaseID(oldSandboxID)
+	otherID, otherNamespace := reload, reload
+	otherID.ID, otherNamespace.Namespace.Inode = newSandboxID, 8
+	require.ErrorIs(t, f.startAllocation(otherID).Err, allocator.ErrReserved)
+	require.ErrorIs(t, f.startAllocation(otherNamespace).Err, allocator.ErrReserved)
+	_, isListed := f.node.Allocator.LookupOffsetOrReload(reload.Offset)
+	require.True(t, isListed)
+
+	f.cluster.RunFor(allocator.ReloadTimeout)
+	_, isListed = f.node.Allocator.LookupOffsetOrReload(reload.Offset)
+	require.False(t, isListed)
+	require.ErrorIs(t, f.startAllocation(reload).Err, allocator.ErrReserved)
+}
+
+// checkReplacementWithFailedScan returns an error if a claim with the given container name ends the allocation of an
+// earlier boot without getting its address, if each scan fails after the one that shows the holder to be gone.
+func checkReplacementWithFailedScan(t *testing.T, name string) error {
+	f := newBootedFixture(t)
+	claim := newPodRequest(newSandboxID, 8)
+	claim.Name, claim.IsClaim, claim.Offset = name, true, f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+	f.beginBoot()
+	claim.Replacer = mockReplacer(func() bool {
+		f.hosts[0].Kernel.FailsScans = true
+		return true
+	})
+	outcome := f.startAllocation(claim)
+	f.cluster.RunFor(request.Timeout)
+	f.endAllSyncs()
+	require.True(t, outcome.IsDone)
+	if outcome.Err != nil && !f.isAllocated(oldSandboxID) {
+		return errors.New("the refused claim has released the holder")
+	}
+	return nil
+}
+
+func TestReplacementByTheSameContainerSurvivesAFailedScan(t *testing.T) {
+	require.NoError(t, checkReplacementWithFailedScan(t, "shop/web"))
+}
+
+func TestReplacementByAnotherContainerSurvivesAFailedScan(t *testing.T) {
+	knownbug.ExpectFailure(t, "N115", checkReplacementWithFailedScan(t, "shop/other"), "the refused claim has released the holder")
 }
