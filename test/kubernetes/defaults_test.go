@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -33,7 +34,14 @@ func TestChartWithItsDefaultValuesSurvivesFaults(t *testing.T) {
 			c.nodes["a-2"].waitForOutput(`"installation_id":"`+installationID+`"`, "cat", "/var/lib/ringlet/kubernetes.json")
 		}},
 		{"containerd's default network configuration", func() {
-			c.waitForPodAddress("default", "early")
+			// Either node may own the upper half of the default block.
+			waitUntil(t, func() error {
+				output := c.runKubectl("get", "pod/early", "--output", "jsonpath={.status.podIP}")
+				if address, _ := netip.ParseAddr(strings.TrimSpace(output)); !netip.MustParsePrefix("10.32.0.0/12").Contains(address) {
+					return fmt.Errorf("the pod has the address %q, expected one in 10.32.0.0/12", output)
+				}
+				return nil
+			})
 			c.runKubectl("delete", "pod/early")
 			c.runKubectl("apply", "--filename", "testdata/churn.yaml")
 			c.waitForRollout("deployment/churn")
