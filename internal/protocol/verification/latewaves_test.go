@@ -53,10 +53,10 @@ func TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate(t *testing
 	}
 }
 
-// findDuplicateUntilStale starts a container on host every second, from the moment that it serves.
+// findDuplicateUntilStale starts a container on host every second, from the moment that it serves until the fleet must have converged.
 func findDuplicateUntilStale(cluster *simulator.Cluster, host, other *simulator.Host) error {
 	cluster.RunUntil(time.Minute, func() bool { return host.IsServing() || host.Successor != nil })
-	for deadline := cluster.Now() + time.Minute; host.Successor == nil && cluster.Now() < deadline; cluster.RunFor(time.Second) {
+	for deadline := cluster.Now() + verification.MaxSpreadDuration; host.Successor == nil && cluster.Now() < deadline; cluster.RunFor(time.Second) {
 		call := host.AllocateNext().Wait()
 		if _, isHeld := other.Node.Allocator.LookupOffset(call.Result); isHeld && call.Err == nil {
 			return fmt.Errorf("%s has allocated offset %d, which %s holds", host, call.Result, other)

@@ -101,6 +101,8 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool, healDelay time.Durati
 	cluster.RunFor(time.Minute)
 	cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
 	donor.RestoreDisk(image)
+	// The recipient's record of its pin supersedes the first of these duplicate grants.
+	hosts[0].ExcludeFromLedger()
 	for index := range 6 {
 		cluster.RunFor(time.Minute)
 		require.NoError(t, hosts[index%2].Claim(offset).Wait().Err)

@@ -13,7 +13,7 @@ import (
 
 const (
 	// roundTripCount times the longest measured round trip replaces a shorter timeout. It covers a failed dial and the next.
-	roundTripCount = 3
+	roundTripCount = 2
 	// maxConnectDuration is the time from which a connection without an answer counts as stalled.
 	// It exceeds the overlay's timeouts of a handshake and of a pull together.
 	maxConnectDuration = 30 * time.Second

@@ -323,6 +323,7 @@ func (v *Verifier) updatePhase() {
 			v.setPhase(Confirmed)
 		}
 	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
+	case v.progress.Phase == Pending && !v.awaitsProbe() && v.awaitsOnlyASecondWitness():
 	case v.progress.IsRecent && !v.awaitsProbe() && v.hasTimedOut(v.startedAt, PeerTimeout, awaitedWithoutWitness):
 		v.setPhase(Provisional)
 	case v.progress.Phase == Pending && v.isConnecting():
@@ -330,6 +331,13 @@ func (v *Verifier) updatePhase() {
 	default:
 		v.setPhase(Blocked)
 	}
+}
+
+// awaitsOnlyASecondWitness reports whether the end of a timeout will confirm the host.
+func (v *Verifier) awaitsOnlyASecondWitness() bool {
+	return slices.ContainsFunc(v.witnesses, func(known witness) bool {
+		return known.isConfirmed && known.hasAnswered && v.isAdmitted(known.node)
+	}) && v.hasCurrentWitnesses()
 }
 
 // isConnecting reports whether a slow peer may still answer, so that requests should keep waiting.
