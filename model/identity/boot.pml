@@ -13,7 +13,7 @@
 mtype = { duplicate, original_displaced };
 mtype = { allocated_cut_off, state_confirmed, clone_rejoined, stale_detected };
 mtype = {
-  wait_for_peers, block_after_long_downtime, compare_disk_serial, grant_only_confirmed,
+  wait_for_peers, await_live_peer, block_after_long_downtime, measure_downtime_again, compare_disk_serial, grant_only_confirmed,
   challenge_linked_incarnation, keep_serving_incarnation
 };
 mtype = { off, verifying, unconfirmed, provisional, confirmed, replaced };
@@ -21,6 +21,8 @@ mtype = { off, verifying, unconfirmed, provisional, confirmed, replaced };
 mtype phase[2] = { confirmed, off };
 bool owns[2] = { true, false };
 bool has_container[2], is_recent[2], is_split[2];
+/* is_delayed: the peer accepts the machine's connections, but refuses it or is slow. has_wrong_clock: its downtime seems short. */
+bool is_delayed[2], has_wrong_clock[2];
 /* peer_owns: the peer has adopted a grant. grant_count: grants that left either machine. */
 bool peer_owns, has_image, image_owns;
 byte grant_count;
@@ -36,7 +38,7 @@ inline check_uniqueness() {
 }
 
 inline boot_machine(machine, recent) {
-  phase[machine] = verifying; has_container[machine] = false; is_recent[machine] = recent
+  phase[machine] = verifying; has_container[machine] = false; is_recent[machine] = recent; has_wrong_clock[machine] = false
 }
 
 /* A recent image on the same disk that reaches no peer looks like a reboot. */
@@ -59,15 +61,27 @@ active [2] proctype machine() {
     if
     :: d_step { boot_image(_pid, true, true) }
     :: d_step { boot_image(_pid, false, true) }
+    :: d_step { boot_image(_pid, false, true); has_wrong_clock[_pid] = (phase[_pid] == verifying); is_recent[_pid] = is_recent[_pid] || has_wrong_clock[_pid] }
     :: d_step { boot_image(_pid, true, false) }
     fi
   }
-  /* The waiting period ends. A peer in reach answers before that. */
-  :: d_step { phase[_pid] == verifying && (is_split[_pid] || !IS_ENFORCED(wait_for_peers)) ->
-    phase[_pid] = (is_recent[_pid] || !IS_ENFORCED(block_after_long_downtime) -> provisional : unconfirmed)
+  :: d_step { is_delayed[_pid] = !is_delayed[_pid] }
+  :: d_step { has_wrong_clock[_pid] ->
+    has_wrong_clock[_pid] = false;
+    WHEN(IS_ENFORCED(measure_downtime_again))
+      is_recent[_pid] = false;
+      WHEN(phase[_pid] == provisional) phase[_pid] = unconfirmed END_WHEN
+    END_WHEN
+  }
+  /* The waiting period ends. A peer in reach has accepted a connection before that. A clock that is still wrong is undetectable. */
+  :: d_step { phase[_pid] == verifying && (is_split[_pid] || is_delayed[_pid] || !IS_ENFORCED(wait_for_peers)) && (ALLOWS_UNDETECTABLE || !has_wrong_clock[_pid]) ->
+    if
+    :: is_delayed[_pid] && !is_split[_pid] && IS_ENFORCED(await_live_peer) -> phase[_pid] = unconfirmed
+    :: else -> phase[_pid] = (is_recent[_pid] || !IS_ENFORCED(block_after_long_downtime) -> provisional : unconfirmed)
+    fi
   }
   /* The handshake with the peer, then the comparison of replicas. */
-  :: d_step { IS_RUNNING(_pid) && phase[_pid] != confirmed && !is_split[_pid] ->
+  :: d_step { IS_RUNNING(_pid) && phase[_pid] != confirmed && !is_split[_pid] && !is_delayed[_pid] ->
     if
     :: IS_OTHER_LINKED(_pid) && IS_ENFORCED(challenge_linked_incarnation) ->
       if

@@ -1,7 +1,7 @@
 /*
  * Where a change count is from cluster version 5: internal/protocol/changecount and
  * internal/protocol/membership/changecounts.go. changecount.pml checks when a count may be sent.
- * A keeper has it first, then one of the keeper's neighbors, and then the epochs, which every witness has.
+ * A keeper has it first, then one of the keeper's neighbors, and then the epochs or a flood, which reach every witness.
  */
 
 #include "../check.pml"
@@ -11,7 +11,7 @@
 
 mtype = { intact_disk_discarded, old_image_confirmed };
 mtype = { stale_detected, state_confirmed, count_recorded };
-mtype = { await_successor, tell_new_keeper, relay_one_hop, record_count_in_row, request_count_round, count_at_first_answer };
+mtype = { await_successor, tell_new_keeper, relay_one_hop, record_count_in_row, request_count_round, count_at_first_answer, flood_own_count, flood_lost_count };
 mtype = { running, off, ended };
 
 mtype phase = running;
@@ -22,7 +22,7 @@ byte image_count, image_answered_epoch;
 byte epoch = 1;
 byte last_answered, row_count;
 bool is_suspended;
-byte keeper_count, neighbor_count;
+byte keeper_count, neighbor_count, fleet_count;
 /* A failed keeper's neighbor is the host's next successor. */
 bool has_keeper = true, has_neighbor = true, has_relayed;
 /* For the invariant only: the count that the keeper has been sent, and the highest that must outlast both hosts. */
@@ -37,7 +37,7 @@ bool was_restored;
 inline verify_state(has_successor) {
   phase = ended;
   if
-  :: has_successor && SUCCESSOR_COUNT > count || row_count > count || last_answered > answered_epoch ->
+  :: has_successor && SUCCESSOR_COUNT > count || row_count > count || fleet_count > count || last_answered > answered_epoch ->
      report_event(stale_detected);
      WHEN(!was_restored) report_violation(intact_disk_discarded) END_WHEN
   :: else ->
@@ -60,6 +60,15 @@ active proctype host() {
   :: d_step { !is_suspended && answered_epoch == epoch && epoch < MAX_EPOCH -> last_answered = epoch; epoch++ }
   /* The site is idle, so the fleet must remember every change. */
   :: d_step { phase == running && !NEEDS_ROUND && answered_epoch < epoch -> recorded_count = count }
+  /* No round has come in time, as in a small fleet or without a quorum. */
+  :: d_step { phase == running && sent_count > recorded_count ->
+    recorded_count = sent_count;
+    WHEN(IS_ENFORCED(flood_own_count)) fleet_count = sent_count END_WHEN
+  }
+  :: d_step { phase == off && has_keeper && has_relayed && row_count < keeper_count ->
+    RAISE(recorded_count, keeper_count);
+    WHEN(IS_ENFORCED(flood_lost_count)) RAISE(fleet_count, keeper_count) END_WHEN
+  }
   :: d_step { phase == running -> phase = off }
   :: d_step { phase == off && has_keeper ->
     has_relayed = true;

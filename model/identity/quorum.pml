@@ -1,7 +1,8 @@
 /*
  * Four hosts reboot together, and any of them may be cut off from any other:
  * internal/protocol/verification/answers.go. Hosts 0 to 2 are the voters. Host 0 or host 3 has an
- * old image, and a majority of the voters has the proof of that. The other disks are outdated.
+ * old image, and a majority of the voters has the proof of that. The other disks are outdated,
+ * and one of those hosts may have been running, cut off, instead: internal/protocol/verification/quorum.go.
  */
 
 #include "../check.pml"
@@ -10,7 +11,7 @@
 #define VOTERS 7
 
 mtype = { stale_host_confirmed, stale_detected, state_confirmed };
-mtype = { require_voter_quorum, answer_after_replica };
+mtype = { require_voter_quorum, answer_after_replica, distrust_running_witness };
 mtype = { verifying, confirmed, replaced };
 
 mtype phase[HOST_COUNT] = verifying;
@@ -30,7 +31,7 @@ inline receive_answer(host, peer) {
   reached[host] = reached[host] | reached[peer] | BIT(host) | BIT(peer);
   if
   :: host == restored && CONTAINS(with_proof, host) -> phase[host] = replaced; report_event(stale_detected)
-  :: else -> WHEN(phase[peer] == confirmed) confirm_host(host) END_WHEN
+  :: else -> WHEN(phase[peer] == confirmed && (IS_MAJORITY(reached[host], VOTERS) || !IS_ENFORCED(distrust_running_witness))) confirm_host(host) END_WHEN
   fi
 }
 
@@ -52,6 +53,10 @@ init {
     if
     :: restored = 0
     :: restored = 3
+    fi;
+    if
+    :: phase[3 - restored] = confirmed
+    :: skip
     fi;
     with_proof = BIT(1) | BIT(2);
     run rebooted(0); run rebooted(1); run rebooted(2); run rebooted(3)

@@ -2,7 +2,7 @@
 // synced. A host whose disk holds fewer has an old copy of its state.
 //
 // A host sends each count to three neighbors, its keepers. When such a link ends, the keeper passes the count to its own
-// neighbors, and no further. The rounds of package membership make the fleet remember it.
+// neighbors. The rounds of package membership make the fleet remember it, or else a flood does.
 package changecount
 
 import (
@@ -14,6 +14,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -54,7 +55,11 @@ type Host struct {
 	MarkStale func(reason string)
 	// HandleChange is called after a higher own count has been synced.
 	HandleChange func()
-	SyncLog      SyncLog
+	// GetRecordedCount returns an own count that the epochs prove.
+	GetRecordedCount func() uint64
+	// HasMissedPoll reports whether node was silent in a recent poll that had no quorum.
+	HasMissedPoll func(newest *epoch.Epoch, node hostid.Node) bool
+	SyncLog       SyncLog
 }
 
 // Table publishes the host's own count, and holds the highest count that it has received of each other host.
@@ -73,6 +78,8 @@ type Table struct {
 	counts      countsByNode
 	// unrelayed holds the neighbors whose counts only their own neighbors have.
 	unrelayed map[hostid.Node]bool
+	// unflooded holds the hosts whose counts have gone only one hop further, so that a flood must not end at this host.
+	unflooded map[hostid.Node]bool
 	// unlogged holds the counts that the current event has raised.
 	unlogged countsByNode
 	// savedSequence is the log entry of the newest count of another host.
@@ -90,7 +97,7 @@ func New(
 ) *Table {
 	t := &Table{
 		environment: environment, network: network, state: state, local: local, host: host,
-		counts: countsByNode{}, unlogged: countsByNode{}, unrelayed: map[hostid.Node]bool{},
+		counts: countsByNode{}, unlogged: countsByNode{}, unrelayed: map[hostid.Node]bool{}, unflooded: map[hostid.Node]bool{},
 	}
 	t.ownCount = hoststate.NewPublisher(environment, sendInterval, nil, t.publishOwnCount)
 	t.relayed = hoststate.NewPublisher(environment, sendInterval, nil, t.sendRelayedCounts)
@@ -105,6 +112,7 @@ func (t *Table) Start(self hostid.Node, isConfirmed bool) {
 	t.self = self
 	messaging.Register(t.network, messaging.KindChangeCounts, t.handleReport)
 	t.network.Subscribe(messaging.Observer{Synchronized: t.exchangeCounts, ReachabilityChanged: t.relayIfUnlinked})
+	t.state.Subscribe(t.fleet.postponeOwnCount)
 	if isConfirmed {
 		t.MarkConfirmed()
 	} else {
@@ -157,8 +165,8 @@ func (t *Table) sendOwnCount(count uint64, recipients []hostid.Node) {
 		return
 	}
 	t.syncedCount = count
+	t.fleet.scheduleOwnCount()
 	if t.fleet.isNeeded() {
-		t.fleet.scheduleOwnCount()
 		t.fleet.sendToNeighbors(countReport{OwnCount: count})
 	} else {
 		t.sendReport(recipients, countReport{OwnCount: count})
@@ -206,8 +214,11 @@ func (t *Table) handleReport(from hostid.Node, message *countReport) error {
 		return nil
 	}
 	for node, count := range message.Relayed {
-		t.raiseCount(node, count)
+		if t.raiseCount(node, count) {
+			t.unflooded[node] = true
+		}
 	}
+	t.fleet.forwardPeriodicCounts(message)
 	return nil
 }
 
@@ -244,6 +255,10 @@ func (t *Table) mergeRelayed(node hostid.Node, count uint64) bool {
 func (t *Table) relayIfUnlinked(node hostid.Node) {
 	if t.unrelayed[node] && !t.isNeighbor(node) {
 		t.queueRelay(node, t.counts[node])
+		if !t.fleet.isNeeded() {
+			t.unflooded[node] = true
+			t.fleet.scheduleLostCount(node, lostCountCheckCount)
+		}
 	}
 }
 
@@ -314,6 +329,7 @@ func (t *Table) Restore(payload []byte) error {
 // EmitSnapshot emits the counts of the members, and forgets those of other hosts.
 func (t *Table) EmitSnapshot(emit env.Emit) {
 	maps.DeleteFunc(t.counts, func(node hostid.Node, _ uint64) bool { return !t.unrelayed[node] && !t.state.HasPeer(node) })
+	maps.DeleteFunc(t.unflooded, func(node hostid.Node, _ bool) bool { return t.counts[node] == 0 })
 	if len(t.counts) > 0 {
 		emit(EntryPeerCounts, codec.Encode(t.counts))
 	}

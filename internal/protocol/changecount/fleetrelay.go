@@ -2,9 +2,11 @@ package changecount
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -16,6 +18,9 @@ const (
 	periodicInterval = time.Second
 	// A host does that periodicDelayPerMember for each member after a change, so the fleet sends 10 a second.
 	periodicDelayPerMember = 100 * time.Millisecond
+	// The checks of scheduleLostCount outlast the time in which a site reports a poll without a quorum.
+	lostCountInterval   = 2 * time.Second
+	lostCountCheckCount = 15
 )
 
 // fleetReport is the part of a countReport that only a fleetRelay uses.
@@ -26,12 +31,14 @@ type fleetReport struct {
 	Periodic countsByNode `cbor:"4,keyasint,omitempty"`
 }
 
-// fleetRelay spreads counts to every host at cluster version 4, whose rounds record none.
-// This file can be deleted once replica.MinPeerVersion has replica.FeatureRecordedCounts.
+// fleetRelay spreads to every host the counts that no round has recorded in time. At cluster
+// version 4, whose rounds record none, it also relays every count at once when a link ends.
 type fleetRelay struct {
 	table        *Table
 	periodic     *hoststate.Publisher[hostid.Node, uint64]
 	ownCountTask *env.Task
+	// recordedCount is the highest own count that an epoch proves.
+	recordedCount uint64
 }
 
 func newFleetRelay(table *Table) *fleetRelay {
@@ -48,7 +55,40 @@ func (r *fleetRelay) isNeeded() bool {
 
 // scheduleOwnCount covers neighbors that fail or are restored together with this host.
 func (r *fleetRelay) scheduleOwnCount() {
-	r.ownCountTask.ScheduleWithin(periodicDelayPerMember * time.Duration(r.table.state.CountMembers()))
+	if r.isNeeded() || r.table.syncedCount > max(r.recordedCount, r.table.host.GetRecordedCount()) {
+		r.ownCountTask.ScheduleWithin(periodicDelayPerMember * time.Duration(r.table.state.CountMembers()))
+	}
+}
+
+// postponeOwnCount lets each round replace a flood. A large fleet with a quorum therefore sends none.
+func (r *fleetRelay) postponeOwnCount(change replica.Change) {
+	if change.Epoch == nil || r.isNeeded() {
+		return
+	}
+	if count := r.table.host.GetRecordedCount(); count > r.recordedCount {
+		r.recordedCount = count
+		r.ownCountTask.Cancel()
+		r.scheduleOwnCount()
+	}
+}
+
+// scheduleLostCount spreads the count of a former neighbor once that is silent in a site whose rounds cannot record it.
+// Most links end while both hosts run, so the checks end after remainingCount.
+func (r *fleetRelay) scheduleLostCount(node hostid.Node, remainingCount int) {
+	t := r.table
+	t.environment.AfterFunc(lostCountInterval, func() {
+		isUnrecorded := func(newest *epoch.Epoch) bool {
+			return newest.FindActiveMember(node) != nil && t.host.HasMissedPoll(newest, node)
+		}
+		switch {
+		case t.isNeighbor(node):
+		case slices.ContainsFunc(t.state.Epochs(), isUnrecorded):
+			delete(t.unflooded, node)
+			r.periodic.Publish(node, t.counts[node], batchDelay)
+		case remainingCount > 1:
+			r.scheduleLostCount(node, remainingCount-1)
+		}
+	})
 }
 
 // requestTable fetches the counts that were relayed while the two hosts may have been apart.
@@ -61,17 +101,22 @@ func (r *fleetRelay) forwardReport(from hostid.Node, message *countReport) {
 	for node, count := range message.Relayed {
 		t.queueRelay(node, count)
 	}
-	for node, count := range message.Periodic {
-		if t.mergeRelayed(node, count) {
-			r.periodic.Publish(node, count, batchDelay)
-		}
-	}
+	r.forwardPeriodicCounts(message)
 	if message.NeedsTable {
 		relayed := maps.Clone(t.counts)
 		maps.DeleteFunc(relayed, func(node hostid.Node, _ uint64) bool {
 			return node != from && (t.unrelayed[node] || !t.state.HasPeer(node))
 		})
 		t.network.Send(from, messaging.KindChangeCounts, countReport{OwnCount: t.syncedCount, Relayed: relayed})
+	}
+}
+
+func (r *fleetRelay) forwardPeriodicCounts(message *countReport) {
+	for node, count := range message.Periodic {
+		if t := r.table; t.mergeRelayed(node, count) || (t.unflooded[node] && count == t.counts[node]) {
+			delete(t.unflooded, node)
+			r.periodic.Publish(node, count, batchDelay)
+		}
 	}
 }
 
@@ -82,7 +127,7 @@ func (r *fleetRelay) sendPeriodicCounts(counts countsByNode) {
 // sendToNeighbors adds to message the counts that would otherwise follow it in frames of their own.
 func (r *fleetRelay) sendToNeighbors(message countReport) {
 	t := r.table
-	if message.Relayed == nil {
+	if message.Relayed == nil && r.isNeeded() {
 		message.Relayed = t.relayed.TakeBatch()
 	}
 	if message.Periodic == nil {

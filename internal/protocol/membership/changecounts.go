@@ -96,6 +96,16 @@ func (p *process) collectUnrecordedCounts(polled *epoch.Epoch) map[hostid.Node]u
 	return counts
 }
 
+// GetRecordedCount returns a change count up to which the epochs prove every image of this host stale.
+func (m *Membership) GetRecordedCount() uint64 {
+	id := m.identity.getAdmittedID()
+	newest := m.replica.Epoch(id.Domain)
+	if newest == nil || newest.FindMember(id) == nil || newest.GetInterval(newest.FindMember(id)).LastAnswered < m.identity.AnsweredEpoch {
+		return emptyLogCount
+	}
+	return max(emptyLogCount, m.identity.AnsweredCount)
+}
+
 // ScheduleCountRound tells that the host's change count has risen.
 func (m *Membership) ScheduleCountRound() {
 	if domain := m.identity.getAdmittedID().Domain; m.replica.Epoch(domain) != nil {

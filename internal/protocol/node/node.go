@@ -140,8 +140,8 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
 	n.Reclaimer = reclaim.New(environment, n.Replica, n.Membership)
 	n.ChangeCounts = changecount.New(environment, n.Network, n.Replica, n.Allocator, changecount.Host{
-		ListKeepers: n.Overlay.ListKeepers, SyncLog: config.SyncLog,
-		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound,
+		ListKeepers: n.Overlay.ListKeepers, HasMissedPoll: n.Membership.GetHealth().HasMissedPoll, SyncLog: config.SyncLog,
+		MarkStale: n.Membership.MarkStale, HandleChange: n.Membership.ScheduleCountRound, GetRecordedCount: n.Membership.GetRecordedCount,
 	})
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
 	n.Membership.SetChangeCounts(n.ChangeCounts)

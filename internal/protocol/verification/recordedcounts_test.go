@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -62,6 +63,21 @@ func listCountHolders(cluster *simulator.Cluster, host *simulator.Host) func() [
 	}
 }
 
+// dropCountFloods leaves the counts to keepers and rounds, as in a fleet so large that no flood is due yet.
+func dropCountFloods(t *testing.T, cluster *simulator.Cluster) {
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		var report struct {
+			Periodic map[hostid.Node]uint64 `cbor:"4,keyasint"`
+		}
+		if message.Kind == messaging.KindChangeCounts {
+			require.NoError(t, codec.Decode(message.Payload, &report))
+		}
+		if len(report.Periodic) == 0 {
+			message.Deliver()
+		}
+	}
+}
+
 func TestRowOfASuspendedHostProvesItsImageStale(t *testing.T) {
 	t.Parallel()
 	// A site of one or two hosts borrows its other voters.
@@ -107,6 +123,7 @@ func TestImageIsStaleWithoutAQuorumAndWithoutItsKeepers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		cluster, _ := startSpaciousCluster(t, seed, 40)
+		dropCountFloods(t, cluster)
 		restored, image := copyAndEndQuorum(t, cluster)
 		keepers := findHosts(cluster, restored.Node.Overlay.ListKeepers())
 		restored.CutPower()
@@ -154,6 +171,7 @@ func TestImageOfASingleHostSiteWaitsForASlowKeeper(t *testing.T) {
 		for seed := range uint64(8) {
 			cluster, _ := startSpaciousCluster(t, seed, siteSizes...)
 			cluster.Options.HasFastBoot = seed%2 == 0
+			dropCountFloods(t, cluster)
 			restored := cluster.Hosts[len(cluster.Hosts)-1]
 			image := copyBetweenRounds(t, cluster, restored)
 			holders := listCountHolders(cluster, restored)()
@@ -171,6 +189,7 @@ func TestNewKeepersGetTheCountOfAnIdleHost(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		cluster, _ := startSpaciousCluster(t, seed, 40)
+		dropCountFloods(t, cluster)
 		restored, image := copyAndEndQuorum(t, cluster)
 		for _, holder := range listCountHolders(cluster, restored)() {
 			holder.CutPower()
@@ -198,13 +217,48 @@ func TestCostOfChangeCountsDoesNotGrowWithTheFleet(t *testing.T) {
 			require.Equal(t, 1, host.AllocateMany(1))
 			cluster.RunFor(duration / changeCount)
 		}
-		require.Equal(t, 3*changeCount, reportCount)
+		// Each change goes to three keepers. A flood follows 0.1 s per member, and crosses each host's six links at most once.
+		require.GreaterOrEqual(t, reportCount, 3*changeCount)
+		require.LessOrEqual(t, reportCount, 3*changeCount+6*int(duration/(100*time.Millisecond)))
 		require.InDelta(t, 3, getOwnEpoch(host).Number-number, 0, "one round a minute")
 		cluster.RunFor(2 * time.Minute)
 		number = getOwnEpoch(host).Number
 		cluster.RunFor(time.Hour)
 		require.Equal(t, number, getOwnEpoch(host).Number, "an idle fleet runs no round")
 	}
+}
+
+func TestImageIsStaleAlthoughItsNeighborsAreRestoredWithIt(t *testing.T) {
+	t.Parallel()
+	for _, hasQuorum := range []bool{true, false} {
+		for seed := range uint64(3) {
+			cluster, _ := startSpaciousCluster(t, seed, 40)
+			restored := cluster.Hosts[39]
+			var image disk.Image
+			if hasQuorum {
+				image = copyBetweenRounds(t, cluster, restored)
+			} else {
+				restored, image = copyAndEndQuorum(t, cluster)
+			}
+			// The flood is due 0.1 s per member after the change.
+			cluster.RunFor(3 * time.Second)
+			for _, neighbor := range restored.Node.Overlay.Neighbors() {
+				cluster.FindHost(neighbor.Node).CutPower()
+			}
+			restored.RestoreDisk(image)
+			requireStaleBeforeServing(t, cluster, restored)
+		}
+	}
+}
+
+func TestEveryHostLearnsTheCountOfAFailedHostWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startSpaciousCluster(t, 0, 60)
+	failed, _ := copyAndEndQuorum(t, cluster)
+	listHolders := listCountHolders(cluster, failed)
+	failed.CutPower()
+	cluster.RunFor(verification.RelayTimeout)
+	require.Len(t, listHolders(), len(cluster.FilterHosts((*simulator.Host).IsRunning)))
 }
 
 func TestImageFromBeforeTheRaiseToVersion5IsStale(t *testing.T) {

@@ -70,6 +70,21 @@ func TestImageThatLacksOnlyAllocationsWaitsForLateAnswers(t *testing.T) {
 	}
 }
 
+func TestImageThatLacksOnlyAllocationsWaitsForOverdueAnswers(t *testing.T) {
+	runForSeeds(t, []int{3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
+		image := copyBeforeAllocations(t, cluster, hosts[2])
+		cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Kind == messaging.KindWitnessAnswer || message.Kind == messaging.KindChangeCounts {
+				cluster.AfterFunc(4*verification.PeerTimeout, message.Deliver)
+			} else if message.Kind != messaging.KindPoll {
+				message.Deliver()
+			}
+		}
+		hosts[2].RestoreDisk(image)
+		requireStaleBeforeServing(t, cluster, hosts[2])
+	})
+}
+
 func TestImageThatLacksOnlyAReleaseIsStale(t *testing.T) {
 	runForSeeds(t, []int{3}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
 		hosts[2].AllocateMany(1)

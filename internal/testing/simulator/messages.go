@@ -19,6 +19,8 @@ type Message struct {
 	Kind     messaging.Kind
 	// Type is the name of the body's Go type, without its package.
 	Type string
+	// Payload is the encoded body.
+	Payload []byte
 	// Deliver runs the destination's handler in a new event of the process that
 	// received the message.
 	Deliver func()
@@ -129,7 +131,7 @@ func (i *interceptor) SetHandler(kind messaging.Kind, handler messaging.Handler)
 			}
 		}
 		if loop := h.loop; c.InterceptMessage != nil {
-			c.InterceptMessage(&Message{sent.from, h, kind, sent.bodyType.Name(), func() { loop.Post(runHandler) }})
+			c.InterceptMessage(&Message{sent.from, h, kind, sent.bodyType.Name(), envelope[:bodyLength], func() { loop.Post(runHandler) }})
 		} else {
 			runHandler()
 		}
