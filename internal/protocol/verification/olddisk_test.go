@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -84,7 +85,8 @@ func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T
 // supersedeGrant restores a donor without its grant, and moves the address until its record
 // supersedes the recipient's. It returns the recipient, and the offset of its allocation "unrelated".
 func supersedeGrant(t *testing.T, rebootsWhileCutOff bool, healDelay time.Duration) (*simulator.Host, block.Offset) {
-	cluster, hosts := startCluster(t, 5)
+	// From version 6 the recipient records its pin, and that record would conflict with the moves below.
+	cluster, hosts := startClusterWithOptions(t, 5, simulator.Options{FoundingVersion: replica.Version5})
 	donor, recipient := hosts[3], hosts[4]
 	recipient.Config.Boot++
 	recipient.Reboot()
@@ -101,8 +103,6 @@ func supersedeGrant(t *testing.T, rebootsWhileCutOff bool, healDelay time.Durati
 	cluster.RunFor(time.Minute)
 	cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
 	donor.RestoreDisk(image)
-	// The recipient's record of its pin supersedes the first of these duplicate grants.
-	hosts[0].ExcludeFromLedger()
 	for index := range 6 {
 		cluster.RunFor(time.Minute)
 		require.NoError(t, hosts[index%2].Claim(offset).Wait().Err)
