@@ -31,3 +31,18 @@ The preference applies only across a boot. Within one boot the address is usuall
 **Cost.** An allocation, its attributes and its release take 3.5 to 4.1 µs instead of 2.9 to 3.1 µs in the allocator (3 runs each, on 3 shared cores), beside about 400 µs for the sync. A request that follows its own release after a boot waits for one scan, at most 500 ms.
 
 **Tests.** `test/containers/reboot_test.go` runs the real runtimes, with a new boot ID, killed processes and an erased `/run`. Each test fails without the preference. Docker 29 was a dockerd built from `github.com/moby/moby/v2` at `v2.0.0-beta.14`; CI has only 20.10, and covers the name in `TestNamedEndpointGetsItsFormerAddressAfterABoot`.
+
+## The missing rule
+
+A model that acted as a tester then found five ways to lose the address: [N571](bugs/n571-failed-start-after-boot.md), [N572](bugs/n572-reload-then-reboot-changes-address.md), [N581](bugs/n581-repeated-adds-refused-after-boot.md), [N582](bugs/n582-burst-after-boot-changes-addresses.md) and [N583](bugs/n583-replaced-container-after-power-loss.md). The design above treated a return as one event, and asked the kernel again for each. Two statements replace that:
+
+- An address of an earlier boot, released or not, is its container's first choice until that container has started in this boot.
+- It is *vacant* once a complete scan has missed it, until a request gets it or a scan finds it. Its recorded namespace cannot exist, and nothing has been given the address, so a second scan could show no more than it could for a free address. Its container takes it at once.
+
+| Option | Result |
+|---|---|
+| A longer wait than 500 ms | A request has 1.5 s, and N581's scans took longer than that. |
+| Let a vacant address skip the gate at its release, for everybody | The gate also removes port mappings, which a saved firewall can restore after a boot. They would lead to another container. |
+| **Skip the gate only for the former holder** | Chosen. On 3 cores, 0 of 500 repeated ADDs are refused instead of 322 to 432, and 0 of 250 pods change their address instead of 126 to 142. The earlier figures are from a busier machine. |
+
+The first two were rejected by reasoning. The simulator's hosts record no boot, so its campaigns never reach this rule. The tests of `protocol/request` set the boot of a simulated node, and detect the mutations `found-address-is-vacant` and `address-of-this-boot-is-vacant`.

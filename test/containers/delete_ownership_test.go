@@ -81,6 +81,23 @@ func TestDeleteWithoutRulesNeedsNoXtablesLock(t *testing.T) {
 	})
 }
 
+// The dump of a table with the rules of thousands of Services outlasts the deadline in a burst.
+func TestDeleteListsOnlyTheChainOfIPMasqRules(t *testing.T) {
+	runIsolated(t, []string{"iptables-nft"}, func() {
+		runCommand(t, "sh", "-ec", `mount -t tmpfs tmpfs /usr/local/sbin; cd /usr/local/sbin
+			for name in iptables ip6tables; do
+				ln -s "$(command -v iptables-nft)" $name; printf '#!/bin/sh\ntouch /run/dumped\n' >$name-save; chmod +x $name-save
+			done`)
+		host := startSingleHost(t, fleetBlock, "--scan", "off")
+		namespace, call := newVethContainer(t, "web")
+		host.attachContainer(call)
+		namespace.Run("ip", "link", "delete", "eth0")
+		host.deleteContainer(call)
+		requireNoAttachment(t, host)
+		require.NoFileExists(t, "/run/dumped")
+	})
+}
+
 func TestRepeatedAddThatFailsAfterTheGrantKeepsTheAttachment(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		createUplink(t)
