@@ -10,4 +10,4 @@
 
 **Test.** `TestNetworkReloadKeepsAnAddressThatIsReservedOrInAPool`.
 
-**Cost.** A `pool add` that runs between the two calls does not name the container. A repetition does.
+**Cost.** `pool add` and `lookup` name such a container for 10 s after its release. A first version did not, and also permitted the reload if the pool was added between the two calls, so the command could have missed a container in its CIDR. That reload is refused.

@@ -22,6 +22,7 @@ func TestNetworkReloadKeepsAnAddressThatIsReservedOrInAPool(t *testing.T) {
 		require.Contains(t, host.runRinglet("reserve", "10.40.0.9/32"), "cni/pods/reserved/eth0")
 		host.attachContainer(reserved)
 		host.deleteContainer(pooled)
+		require.Contains(t, host.runRinglet("pool", "add", "payments", "10.41.0.0/24"), "cni/pods/pooled/eth0")
 		host.attachContainer(pooled)
 		require.ElementsMatch(t, []string{"10.40.0.9", "10.41.0.9"}, host.listAddresses())
 		host.runRinglet("check")

@@ -27,9 +27,9 @@ type formerHolder struct {
 	*Allocation
 	key        container.ReturnKey
 	releasedAt time.Duration
-	// reloadDeadline and wasReserved are set by permitReload.
+	// waived lists the holds that do not refuse a reload before reloadDeadline.
+	waived         []hold.Reason
 	reloadDeadline time.Duration
-	wasReserved    bool
 }
 
 // hasFailedToReturn reports whether the release has ended a start that had got the address of an earlier boot.

@@ -136,6 +136,7 @@ func (a *Allocator) recordPool(allocation *Allocation, name string) {
 
 // CollectPoolAllocations returns the addresses that requests for the pool with name have got.
 // Those of block.DefaultPool include the ones that have become a pool's since.
+// It includes those that a reload may still take back despite the plan.
 func (a *Allocator) CollectPoolAllocations(name string) *block.Set {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -145,10 +146,11 @@ func (a *Allocator) CollectPoolAllocations(name string) *block.Set {
 			offsets.Add(offset)
 		}
 	}
+	a.addReloadable(&offsets, func(former *formerHolder) bool { return former.Pool == name })
 	return &offsets
 }
 
-// HasPoolAllocation reports whether CollectPoolAllocations would return an address.
+// HasPoolAllocation reports whether CollectPoolAllocations would return an allocated address.
 func (a *Allocator) HasPoolAllocation(name string) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

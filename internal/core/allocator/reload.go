@@ -14,43 +14,46 @@ import (
 // ReloadTimeout is how long after the release the request of a reload can follow.
 const ReloadTimeout = 10 * time.Second
 
-// permitReload follows the release of allocation, but not its replay, which may be of any age.
+// permitReload follows the release of allocation, but not its replay, which may be of any age. It waives only what
+// the allocation has outlasted. hold.PoolChange stands for every rule of pools. It is not waived for a pool's own
+// container, because the removal of that pool would have to wait for ReloadTimeout.
 func (a *Allocator) permitReload(allocation *Allocation) {
 	former := a.formers.byOffset[allocation.Offset]
-	if former != nil && allocation.Kind == container.KindCNI && allocation.Boot == a.boot && allocation.Namespace.IsKnown() {
-		former.reloadDeadline, former.wasReserved = a.loop.Now()+ReloadTimeout, a.holds.HasHold(hold.Reserved, allocation.Offset)
+	if former == nil || allocation.Kind != container.KindCNI || allocation.Boot != a.boot || !allocation.Namespace.IsKnown() {
+		return
+	}
+	former.reloadDeadline = a.loop.Now() + ReloadTimeout
+	if a.holds.HasHold(hold.Reserved, allocation.Offset) {
+		former.waived = append(former.waived, hold.Reserved)
+	}
+	if pool, _ := a.Plan().LookupPool(allocation.Offset); pool != nil && allocation.Pool == block.DefaultPool {
+		former.waived = append(former.waived, hold.PoolChange)
 	}
 }
 
+// findReloadable returns the released allocation of offset, if only its reload may get the address despite the plan.
+// It counts as the holder in each reply from which an operator could conclude that no such container has the address.
 func (a *Allocator) findReloadable(offset block.Offset) *formerHolder {
-	if former := a.formers.byOffset[offset]; former != nil && a.loop.Now() < former.reloadDeadline && a.holds.IsOwned(offset) {
+	if former := a.formers.byOffset[offset]; former != nil && former.waived != nil && a.loop.Now() < former.reloadDeadline && a.holds.IsOwned(offset) {
 		return former
 	}
 	return nil
 }
 
-// listReloadWaivers returns the holds that do not refuse request, if it completes a reload. hold.PoolChange stands
-// for every rule of pools. It is waived only outside them: the removal of a pool may have counted its containers meanwhile.
-func (a *Allocator) listReloadWaivers(request Request) (waived []hold.Reason) {
+// listReloadWaivers returns the holds that do not refuse request, if it completes a reload.
+func (a *Allocator) listReloadWaivers(request Request) []hold.Reason {
 	former := a.findReloadable(request.Offset)
 	if former == nil || former.ID != request.ID || former.Pool != request.Pool || !former.Namespace.Matches(request.Namespace) {
 		return nil
 	}
-	if former.wasReserved {
-		waived = append(waived, hold.Reserved)
-	}
-	if former.Pool == block.DefaultPool {
-		waived = append(waived, hold.PoolChange)
-	}
-	return waived
+	return former.waived
 }
 
-// LookupOffsetOrReload is LookupOffset for a reply from which an operator could conclude that another machine
-// may have a reserved address. It also returns the released allocation whose reload may still take that address back.
+// LookupOffsetOrReload is LookupOffset, but also returns the allocation of findReloadable.
 func (a *Allocator) LookupOffsetOrReload(offset block.Offset) (Allocation, bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if former := a.findReloadable(offset); former != nil && former.wasReserved {
+	if former := a.findReloadable(offset); former != nil {
 		return *former.Allocation, true
 	}
 	return copyAllocation(a.byOffset[offset])
@@ -61,10 +64,14 @@ func (a *Allocator) CollectHeldOrReloadable() *block.Set {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	offsets := a.holds.GetHeld(hold.Allocated).Copy()
+	a.addReloadable(offsets, func(*formerHolder) bool { return true })
+	return offsets
+}
+
+func (a *Allocator) addReloadable(offsets *block.Set, isSelected func(*formerHolder) bool) {
 	for offset, former := range a.formers.byOffset {
-		if former.wasReserved && a.findReloadable(offset) != nil {
+		if a.findReloadable(offset) != nil && isSelected(former) {
 			offsets.Add(offset)
 		}
 	}
-	return offsets
 }
