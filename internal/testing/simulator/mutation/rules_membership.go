@@ -13,7 +13,7 @@ var membershipMutations = []Mutation{
 		returnEarly("protocol/health/storage.go", "announceFailure()", "")),
 	removeTestedRule("linked-host-is-absent", slowHostTests,
 		Edit{"protocol/overlay/presence/check.go", "linked[node], witnesses = true,", "linked[node], witnesses = false,"}),
-	removeTestedRule("presence-ignores-gateways", slowHostTests,
+	removeTestedRule("presence-ignores-gateways", Test{"internal/protocol/overlay/presence", "NeverAbsent"},
 		returnEarly("protocol/overlay/presence/presence.go", "isOnPath(peer messaging.Peer, sites []string) bool", "false")),
 	removeTestedRule("refused-host-is-absent", slowHostTests,
 		Edit{"protocol/overlay/link/handshake.go", "h.refused.PutEntry(remote.Peer.Node, true)", ""}),
