@@ -129,3 +129,28 @@ func TestLastResortLeavesAPinnedAddressWhileItsOwnerHasDeferredOnes(t *testing.T
 	require.Equal(t, 2, peer.AllocateMany(2))
 	require.NoError(t, cluster.Hosts[0].Claim(offset).Wait().Err)
 }
+
+func TestBurstLeavesPinnedAddressesWhileADistantSiteHasOthers(t *testing.T) {
+	for seed := range uint64(8) {
+		for _, burstCount := range []int{1, 2} {
+			options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/24", InterSiteDelay: time.Duration(200+100*(seed%4)) * time.Millisecond}
+			cluster, sites := simulator.NewBootstrapped(t, options, 4, 1)
+			cluster.RunFor(time.Minute)
+			var pinned []block.Offset
+			freeCount := 0
+			for _, host := range sites[0] {
+				pinned = append(pinned, pinOwnAddress(t, cluster, host))
+				host.ReleaseAll()
+			}
+			cluster.RunFor(time.Minute)
+			for _, host := range sites[0] {
+				freeCount += refilltest.CountFree(host) - 1
+			}
+			for index := range freeCount + refilltest.CountFree(sites[1][0])/2 {
+				sites[0][index%burstCount].AllocateNext()
+			}
+			cluster.RunFor(5 * time.Second)
+			require.ElementsMatch(t, pinned, listFreePins(cluster), "seed %d, %d bursts", seed, burstCount)
+		}
+	}
+}

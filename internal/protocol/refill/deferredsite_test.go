@@ -2,6 +2,7 @@ package refill_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
 )
 
 func TestJoinerGetsAReserveWhileOneHostOfARebootedSiteStaysDown(t *testing.T) {
@@ -30,4 +32,44 @@ func TestJoinerGetsAReserveWhileOneHostOfARebootedSiteStaysDown(t *testing.T) {
 		violation = fmt.Errorf("%s has no reserve a minute after it has joined", joiner)
 	}
 	knownbug.ExpectFailure(t, "N574", violation, "has no reserve")
+}
+
+func TestSmallSiteReplacesItsDeferredAddresses(t *testing.T) {
+	for _, siteSizes := range [][]int{{4, 1}, {4, 2}, {4, 3}} {
+		cluster := refilltest.StartCluster(t, "10.32.0.0/20", siteSizes...)
+		// The large site then has fewer free addresses per host.
+		require.Equal(t, 40, cluster.Hosts[0].AllocateMany(40))
+		cluster.RunFor(time.Minute)
+		smallSite := cluster.Hosts[siteSizes[0]:]
+		for _, host := range smallSite {
+			host.RunOnLoop("defer all addresses", func() {
+				host.Node.Allocator.SetDeferred(slices.Collect(host.Node.Allocator.CopySpace().Owned.Spans()))
+			})
+		}
+		cluster.RunFor(time.Minute)
+		for _, host := range smallSite {
+			require.GreaterOrEqual(t, host.Node.Allocator.Counts().Ready, 64, "%s of %v", host, siteSizes)
+		}
+		refilltest.RequireQuiescence(t, cluster)
+	}
+}
+
+func TestDeferralEndsWhileAnotherSiteKeepsChanging(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/20", 7, 3)
+	site := cluster.Hosts[:7]
+	hasDeferral := func(host *simulator.Host) bool { return host.Node.Allocator.Counts().HasDeferral }
+	for _, host := range site {
+		host.CutPower()
+	}
+	cluster.RunFor(time.Minute)
+	for _, host := range site {
+		host.Start()
+		cluster.RunFor(2 * time.Second)
+	}
+	require.True(t, slices.ContainsFunc(site, hasDeferral))
+	for range 12 {
+		cluster.AddHost("b")
+		cluster.RunFor(5 * time.Second)
+	}
+	require.False(t, slices.ContainsFunc(site, hasDeferral))
 }

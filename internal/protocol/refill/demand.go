@@ -81,7 +81,9 @@ type shortage struct {
 	waiterCount                  int
 	// isFastBurst means that the low watermark lasts only a few times minOrderTimeout.
 	isFastBurst bool
-	longestWait time.Duration
+	// isReplacement is order.IsReplacement.
+	isReplacement bool
+	longestWait   time.Duration
 }
 
 // demand sizes the host's reserve and its orders, from its start rate and its site's free space.
@@ -249,7 +251,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
 		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
-		isFastBurst: d.rates.burst >= minFastBurstRate,
+		isFastBurst: d.rates.burst >= minFastBurstRate, isReplacement: counts.Deferred+counts.Pinned > freeCount,
 		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(leadTime / 2),
 	}
 }

@@ -154,6 +154,9 @@ func (d *donor) handleOrder(received order, own *reporter, reply func(result)) {
 // fillOrder settles all of received, with as many addresses as the host can give.
 func (d *donor) fillOrder(received order, reply func(result)) {
 	space := d.copySpace(received.Spans)
+	if received.SparesPins {
+		space.Pinned.Clear()
+	}
 	current := d.countSpace(space)
 	spareCount, urgentCount := current.Spare[0], current.LastResortCount
 	if !received.IsLastResort {

@@ -50,6 +50,8 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		selected, count, class := m.sources.selectSource(rest, m.excluded)
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 {
+			rest.SparesPins = rest.SparesPins || m.sources.awaitsOtherSite()
+			exports.SparesPins = rest.SparesPins
 			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
 		}
 		if selected == nil {
@@ -72,7 +74,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		m.forwardPart(selected, part)
 	}
-	rest.IsLastResort = m.isLastResort
+	rest.IsLastResort, rest.SparesPins = m.isLastResort, requested.SparesPins
 	return rest, exports
 }
 
@@ -104,6 +106,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 				m.search.runRound(rest)
 			}
 			missingCount -= count
+			answer.SparesPins = answer.SparesPins || exports.SparesPins
 			answer.SettledCount -= count - rest.Count
 			if !answer.IsExport {
 				answer.ExportCount += exports.ExportCount

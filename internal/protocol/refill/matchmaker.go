@@ -104,6 +104,9 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		selected.inventory = selected.subtractAvailable(sent.Count * linkCount)
 	}
 	selected.orderedAt = min(selected.orderedAt, sentAt)
+	if sent.Count > 0 && !sent.IsLastResort {
+		selected.awaitedUntil = sentAt + maxAnswerDelay
+	}
 	m.calls.sendOrder(selected.node, sent, func(answer result) error {
 		current, err := answer.decodeInventory()
 		if err != nil {
@@ -122,6 +125,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 				// One outdated total does not show that there is no source. Only a parent knows that.
 				IsExhausted: answer.IsExhausted && sent.Scope == scopeFleet,
 				IsComplete:  answer.IsComplete && sent.Scope == scopeFleet,
+				SparesPins:  answer.SparesPins,
 			})
 		}
 		if selected.orderedAt = env.DistantFuture; sent.Scope != scopeFleet {

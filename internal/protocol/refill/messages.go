@@ -60,6 +60,10 @@ type order struct {
 	Spans []block.Span `cbor:"12,keyasint,omitempty"`
 	// SamplingPeriod n is positive in a flooded probe, and asks a random one in n hosts to answer.
 	SamplingPeriod uint32 `cbor:"13,keyasint,omitempty"`
+	// SparesPins limits a last resort to withheld addresses, because another site may still send others.
+	SparesPins bool `cbor:"14,keyasint,omitempty"`
+	// IsReplacement means that most of the recipient's free addresses are deferred or pinned, so its site's mean overstates them.
+	IsReplacement bool `cbor:"15,keyasint,omitempty"`
 }
 
 // splitAtCount returns the first count addresses of the order, the urgent and required ones first, and the rest.
@@ -95,6 +99,8 @@ type result struct {
 	ReopenedCount int `cbor:"12,keyasint,omitempty"`
 	// IsComplete adds to IsExhausted that the order was a last resort, and that every active host reports.
 	IsComplete bool `cbor:"13,keyasint,omitempty"`
+	// SparesPins means that a matchmaker has set that field of the order.
+	SparesPins bool `cbor:"14,keyasint,omitempty"`
 	// isFinal marks a spaceReply, which settles all of its order.
 	isFinal bool
 }

@@ -60,7 +60,7 @@ type sentOrder struct {
 	// unsettledCount is the count that no result has settled, and exportCount its part that needs a quorum write.
 	unsettledCount, exportCount             int
 	isUrgent, isLocal, isAnswered, hasGrant bool
-	isLastResort                            bool
+	isLastResort, sparesPins                bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
 	isQueued bool
 }
@@ -87,7 +87,7 @@ type requester struct {
 	refusedBy              hostid.Node
 	// isLastResort means that a request has waited long enough to take a pinned address.
 	isLastResort bool
-	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since.
+	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since, or may.
 	exhaustedAt time.Duration
 	// localRetryAt delays the orders that repeat a pending export inside the site.
 	localRetryAt time.Duration
@@ -103,7 +103,12 @@ func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans [
 // hasNoSource reports whether a recent last resort has found no address on any reachable host, and no earlier order has.
 func (r *requester) hasNoSource() bool {
 	isMatched := func(sent *sentOrder) bool { return sent.isAnswered && !sent.isLastResort && sent.countAwaited() > 0 }
-	return r.exhaustedAt >= r.host.Now()-RequestTimeout && !slices.ContainsFunc(r.orders, isMatched)
+	return r.exhaustedAt >= r.host.Now()-RequestTimeout && !slices.ContainsFunc(r.orders, isMatched) && !r.awaitsExport()
+}
+
+// awaitsExport reports whether another site has yet to fill an order that is no last resort, even past its timeout.
+func (r *requester) awaitsExport() bool {
+	return slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return !sent.isLastResort && sent.exportCount > 0 })
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -191,7 +196,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		sized.HasWaiters, sized.IsLastResort = need.waiterCount > 0, r.isLastResort
 	}
 	if sized.IsLastResort {
-		sized.UrgentCount = min(sized.UrgentCount, need.waiterCount)
+		sized.UrgentCount, sized.SparesPins = min(sized.UrgentCount, need.waiterCount), r.awaitsExport()
 	}
 	sized.Count, sized.RequiredCount, sized.MinClass = sized.UrgentCount, sized.UrgentCount, need.minClass
 	if missingCount > 0 {
@@ -203,6 +208,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		// A smaller order would be divided among several donors of small CIDRs.
 		sized.Count = max(sized.Count, 1<<sized.MinClass)
 	}
+	sized.IsReplacement = need.isReplacement
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
 	return r.limitOrder(sized, need), localOrderCount
 }
@@ -305,7 +311,7 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.host.Counters.Increment("refill.requests_sent")
 	r.limit.recordOrder(sized.Count)
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
-	pending.isLastResort = sized.IsLastResort
+	pending.isLastResort, pending.sparesPins = sized.IsLastResort, sized.SparesPins
 	r.orders = append(r.orders, pending)
 	return pending
 }
@@ -366,7 +372,7 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		r.localRetryAt = r.host.Now() + RequestTimeout
 	}
 	pending.applyResult(answer)
-	if !answer.Grant.IsEmpty() {
+	if pending.sparesPins = pending.sparesPins || answer.SparesPins; pending.sparesPins || !answer.Grant.IsEmpty() {
 		r.exhaustedAt = env.DistantPast
 	} else if pending.isLastResort && pending.unsettledCount == 0 && !pending.hasGrant {
 		r.exhaustedAt = r.host.Now()

@@ -68,6 +68,13 @@ func (t *sourceTables) countCovered() int {
 	return total
 }
 
+// awaitsOtherSite reports whether a source in another site has had addresses, and has yet to answer an order for them.
+// It is debited or counts as silent meanwhile, so the lack of a source proves nothing.
+func (t *sourceTables) awaitsOtherSite() bool {
+	isAwaited := func(known *source) bool { return t.sites.host.Now() < known.awaitedUntil }
+	return slices.ContainsFunc(t.sites.sources, isAwaited) || slices.ContainsFunc(t.foreign.sources, isAwaited)
+}
+
 // buildSiteTotals takes each site's inventory from the sum, counterpart or entry of inherited that knows the most hosts.
 func (t *sourceTables) buildSiteTotals(inherited siteTotals) siteTotals {
 	sites := append(siteTotals{t.sumSite(0)}, inherited...)
@@ -128,11 +135,16 @@ func (t *sourceTables) selectParent(requested order) *source {
 	if selected == nil {
 		selected = t.parents.sources[t.parents.host.Random.IntN(len(t.parents.sources))]
 	}
-	isRicher := selected.computeMeanFree() > t.sumSite(0).computeMeanFree()
-	if selected.isForeign() && (requested.IsLocal || (requested.UrgentCount == 0 && !isRicher)) {
+	if selected.isForeign() && (requested.IsLocal || (requested.UrgentCount == 0 && !requested.mayTakeSpare(selected.inventory, t.sumSite(0)))) {
 		return nil
 	}
 	return selected
+}
+
+// mayTakeSpare reports whether demand that is not urgent may take the spare addresses of the site other. That must
+// have more free ones per host than own. For a replacement it may instead have more hosts, which barely lose by it.
+func (o order) mayTakeSpare(other, own inventory) bool {
+	return other.computeMeanFree() > own.computeMeanFree() || (o.IsReplacement && other.HostCount > own.HostCount)
 }
 
 // drawInScope draws from the nearest table that requested may use, and that has a source with a positive count.
@@ -188,10 +200,9 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 	})
 }
 
-// selectSite draws another site. Demand that is not urgent takes only spare
-// addresses, from a site that has more free ones per host than the own.
+// selectSite draws another site. Demand that is not urgent takes only spare addresses.
 func (t *sourceTables) selectSite(requested order, excluded []*source) (*source, int) {
-	class, ownMeanFree := 0, t.sumSite(0).computeMeanFree()
+	class, own := 0, t.sumSite(0)
 	if requested.RequiredCount == 0 {
 		class = requested.MinClass
 	}
@@ -199,7 +210,7 @@ func (t *sourceTables) selectSite(requested order, excluded []*source) (*source,
 		if requested.UrgentCount > 0 {
 			return max(current.Spare[0], min(current.AvailableCount, requested.UrgentCount*linkCount))
 		}
-		if current.computeMeanFree() > ownMeanFree {
+		if requested.mayTakeSpare(current, own) {
 			return current.Spare[class]
 		}
 		return 0

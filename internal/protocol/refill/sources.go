@@ -9,8 +9,12 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
-// offerLifetime is how long the answer to a probe is used.
-const offerLifetime = 5 * time.Second
+const (
+	// offerLifetime is how long the answer to a probe is used.
+	offerLifetime = 5 * time.Second
+	// maxAnswerDelay exceeds the longest supported round trip between sites, which is 2 s.
+	maxAnswerDelay = 3 * time.Second
+)
 
 // source is a matchmaker's soft state about one donor or one other matchmaker.
 type source struct {
@@ -23,6 +27,8 @@ type source struct {
 	expiresAt time.Duration
 	// orderedAt is the time of the oldest order that no message has followed, or env.DistantFuture.
 	orderedAt time.Duration
+	// awaitedUntil is until when an order other than a last resort may still be answered, or 0 after any message.
+	awaitedUntil time.Duration
 	// emptyOrderCount counts the balancer's orders since the source's last report or grant.
 	emptyOrderCount int
 }
@@ -50,7 +56,7 @@ func (t *sourceTable) storeInventory(node hostid.Node, current inventory) *sourc
 		known = &source{}
 		t.sources = append(t.sources, known)
 	}
-	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture, 0}
+	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture, 0, 0}
 	return known
 }
 
@@ -75,7 +81,7 @@ func (s *source) storeAnswer(current inventory) {
 		current.HostCount, current.HeldCount, current.FreeCount = 0, 0, 0
 		s.expiresAt = s.table.host.Now() + offerLifetime
 	}
-	s.inventory, s.orderedAt = current, env.DistantFuture
+	s.inventory, s.orderedAt, s.awaitedUntil = current, env.DistantFuture, 0
 }
 
 func (s *source) isReporting() bool { return s.expiresAt == env.DistantFuture }

@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -45,25 +46,18 @@ type Deferral struct {
 	lacksQuorum func() bool
 	stored      storedDeferral
 	// spreadEnd is when the records from before the boot have arrived from every active member.
-	spreadEnd   time.Duration
-	quorumTask  *env.Task
-	blockerTask *env.Task
-	cloneTask   *env.Task
-	grantTask   *env.Task
+	spreadEnd time.Duration
+	// removalTimes says when each resolved blocker is removed, if it stays resolved and the site keeps its quorum.
+	removalTimes map[hostid.ID]time.Duration
+	blockerTask  *env.Task
+	cloneTask    *env.Task
+	grantTask    *env.Task
 }
 
 // NewDeferral returns a deferral that is idle until Start. lacksQuorum reports whether the host's site seems to have no quorum.
 func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator, lacksQuorum func() bool) *Deferral {
 	d := &Deferral{environment: environment, state: state, local: local, lacksQuorum: lacksQuorum}
-	d.quorumTask = env.NewTask(environment, d.checkBlockers)
-	d.blockerTask = env.NewTask(environment, func() {
-		if d.lacksQuorum() {
-			d.checkBlockers()
-			return
-		}
-		d.stored.Blockers = slices.DeleteFunc(d.stored.Blockers, d.isResolved)
-		d.saveDeferral()
-	})
+	d.blockerTask = env.NewTask(environment, d.checkBlockers)
 	d.cloneTask = env.NewTask(environment, func() {
 		d.stored.MayBeClone = false
 		d.saveDeferral()
@@ -138,6 +132,7 @@ func (d *Deferral) awaitGrants() {
 
 func (d *Deferral) applyDeferral() {
 	d.local.SetDeferred(d.stored.Spans)
+	d.removalTimes = nil
 	if d.checkBlockers(); d.stored.MayBeClone {
 		d.cloneTask.Reschedule(MaxSplitDuration)
 	}
@@ -145,12 +140,30 @@ func (d *Deferral) applyDeferral() {
 
 // checkBlockers trusts the table only while the site has a quorum to update it.
 func (d *Deferral) checkBlockers() {
-	switch {
-	case !slices.ContainsFunc(d.stored.Blockers, d.isResolved):
-	case d.lacksQuorum():
-		d.quorumTask.ScheduleWithin(recordDelay)
-	default:
-		d.blockerTask.Reschedule(max(recordDelay, d.spreadEnd-d.environment.Now()))
+	previous := d.removalTimes
+	d.removalTimes = nil
+	if !slices.ContainsFunc(d.stored.Blockers, d.isResolved) {
+		return
+	}
+	if d.lacksQuorum() {
+		d.blockerTask.ScheduleWithin(recordDelay)
+		return
+	}
+	now, blockerCount := d.environment.Now(), len(d.stored.Blockers)
+	d.removalTimes = map[hostid.ID]time.Duration{}
+	d.stored.Blockers = slices.DeleteFunc(d.stored.Blockers, func(blocker hostid.ID) bool {
+		if !d.isResolved(blocker) {
+			return false
+		}
+		removalTime := max(cmp.Or(previous[blocker], now+recordDelay), d.spreadEnd)
+		if removalTime > now {
+			d.removalTimes[blocker] = removalTime
+			d.blockerTask.ScheduleWithin(removalTime - now)
+		}
+		return removalTime <= now
+	})
+	if len(d.stored.Blockers) < blockerCount {
+		d.saveDeferral()
 	}
 }
 
