@@ -16,6 +16,8 @@ A pin was a fact of one allocator's log, and ended with every change of owner ([
 
 The mark is the highest bit of the word that holds the author's epoch, in both encodings, the hash and the packed entry. So an unmarked record has the bytes and the hash that it had, and a ring entry keeps its 28 bytes. `planWrites` divides every write at the allocator's pins, so grants, exports, rewrites and coalescing share one rule. A host's own marks are written by its next coalescing round, and not on the start path.
 
+The mark makes a host rewrite a single range of its own. The protocol's model has such a write only across two ranges. A copy that also permits it on one address passed `coalescing` (3,245,999 states), `generations` and `local-generations` without a violation.
+
 ## Options for the expiry
 
 Ending the pin after some hours would make the address ready, and packing would give it to one of the next starts. A database that is stopped over a weekend would lose its address in an empty block. So an expired pin only stops making starts wait: its address stays the host's last choice, and the host still orders space as if it lacked it.
