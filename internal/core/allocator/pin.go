@@ -51,6 +51,16 @@ func (a *Allocator) PinOnAdoption(offset block.Offset, isLogged bool) (sequence 
 	}
 }
 
+// PinOwned pins the free members of offsets, which a container of another host has asked for, or renews their pins.
+func (a *Allocator) PinOwned(offsets *block.Set) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, offset := range a.holds.FilterTransferable(offsets, hold.TransferOnDemand).ToArray() {
+		a.logPin(offset)
+		a.applyPin(offset)
+	}
+}
+
 func (a *Allocator) applyRequest(offset block.Offset, isLogged bool) *pendingRequest {
 	a.requests[offset] = &pendingRequest{a.loop.Now(), isLogged}
 	a.holds.AddHold(hold.Requested, offset)

@@ -54,7 +54,7 @@ type claim struct {
 }
 
 func (c *claim) describeAddress() claimedAddress {
-	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.EnqueuedAt, c.register}
+	return claimedAddress{addressHolder{Offset: c.Offset}, c.MayReplace, c.IsStatic, c.EnqueuedAt, c.register}
 }
 
 func (c *claim) finishClaim(allocation allocator.Allocation, err error) {

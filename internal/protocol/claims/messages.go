@@ -26,12 +26,14 @@ type claimRequest struct {
 	EnqueuedAt []time.Duration `cbor:"11,keyasint,omitempty"`
 	// Transfers have made their owners those of Addresses. A claim can reach an owner before gossip does.
 	Transfers ring.Records `cbor:"12,keyasint,omitempty"`
+	// Static holds those of Addresses whose claim is a static request. Their grants carry a pin.
+	Static []block.Offset `cbor:"13,keyasint,omitempty"`
 }
 
 // claimedAddress is the sender's form of one element of a claimRequest.
 type claimedAddress struct {
 	addressHolder
-	mayReplace bool
+	mayReplace, isStatic bool
 	// enqueuedAt identifies the claim. It is 0 for one that continues after a refusal.
 	enqueuedAt time.Duration
 	// register is the newest that the sender knows for the address, or zero.
@@ -51,6 +53,9 @@ func newClaimRequest(self ownership.Recipient, now time.Duration, addresses []cl
 	for _, address := range addresses {
 		request.Addresses, request.EnqueuedAt = append(request.Addresses, address.addressHolder), append(request.EnqueuedAt, address.enqueuedAt)
 		request.Transfers = appendTransfer(request.Transfers, address.Offset, address.register)
+		if address.isStatic {
+			request.Static = append(request.Static, address.Offset)
+		}
 		if address.mayReplace {
 			request.Replacing = append(request.Replacing, address.Offset)
 		}

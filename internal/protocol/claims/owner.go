@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/duplicates"
 	"ringlet/internal/protocol/refill/transfer"
@@ -28,7 +29,7 @@ func (c *Claims) SetLeakRelease(release func(offsets []block.Offset, done func()
 }
 
 func (o *owner) handleClaimRequest(from hostid.Node, request *claimRequest) error {
-	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Replacing)), maxBatchSize)); err != nil {
+	if err := cmp.Or(transfer.CheckSender(from, request.Recipient.ID.Node), transfer.CheckLength("claims", max(len(request.Addresses), len(request.Replacing), len(request.Static)), maxBatchSize)); err != nil {
 		return err
 	}
 	if count := len(request.EnqueuedAt); count != len(request.Addresses) {
@@ -116,6 +117,12 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 	}
 	if !free.IsEmpty() && o.sender.CanGiveTo(request.Recipient) {
 		o.host.Counters.Increment("claims.granted")
+		if o.host.State.Supports(replica.FeaturePinnedRecords) {
+			// The claimant then needs no record of its own for the pin.
+			var static block.Set
+			static.AddMany(request.Static)
+			o.host.Allocator.PinOwned(static.CopyIntersection(&free))
+		}
 		o.sender.SendGrants(&free, request.Recipient)
 	}
 	if len(reply.Held)+len(reply.Moved)+len(reply.Retained) > 0 {

@@ -154,3 +154,11 @@ func TestBurstLeavesPinnedAddressesWhileADistantSiteHasOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestGrantForAStaticRequestIsTheOnlyRecordOfItsPin(t *testing.T) {
+	cluster, host, peer, offset := startWithReleasedClaim(t)
+	cluster.RunFor(refilltest.SettleTime)
+	register := host.Node.Replica.Ring().Lookup(offset)
+	require.Equal(t, peer.ID(), register.Author)
+	require.True(t, register.IsPinned)
+}
