@@ -18,6 +18,8 @@ The mark is the highest bit of the word that holds the author's epoch, in both e
 
 The mark makes a host rewrite a single range of its own. The protocol's model has such a write only across two ranges. A copy that also permits it on one address passed `coalescing` (3,245,999 states), `generations` and `local-generations` without a violation.
 
+The first version let the claimant of a static address write the mark itself. That second record superseded the grants of a restored donor, and failed four tests of `protocol/verification`. Now the owner marks the grant. In one of those tests a restored donor also repeats a lost grant, without the pin. Two records that differ only in the mark are therefore no conflict, and the marked one wins.
+
 ## Options for the expiry
 
 Ending the pin after some hours would make the address ready, and packing would give it to one of the next starts. A database that is stopped over a weekend would lose its address in an empty block. So an expired pin only stops making starts wait: its address stays the host's last choice, and the host still orders space as if it lacked it.

@@ -188,7 +188,8 @@ func (r *Ring) mergeRecord(record *Record, result *MergeResult) {
 			if order = record.Compare(existing); order > 0 {
 				conflict.Winner, conflict.Loser = conflict.Loser, conflict.Winner
 			}
-			if result != nil {
+			// Registers that differ only in their pins name the same transfer.
+			if existing.IsPinned = record.IsPinned; result != nil && existing != record.Register {
 				result.Conflicts = append(result.Conflicts, conflict)
 			}
 		}

@@ -232,3 +232,14 @@ func TestWritesToARingOrItsCloneLeaveTheOtherUnchanged(t *testing.T) {
 		require.True(t, slices.Equal(expected, slices.Collect(unchanged.Ranges(unchanged.Span()))))
 	}
 }
+
+func TestRecordsThatDifferOnlyInTheirPinsDoNotConflict(t *testing.T) {
+	plain := Record{block.NewSpan(0, 1), Register{Version: Version{1, 1}, Owner: makeHost(0), Author: makeHost(1)}}
+	pinned := plain
+	pinned.IsPinned = true
+	for _, records := range []Records{{plain, pinned}, {pinned, plain}} {
+		merged := New(testSize)
+		require.Empty(t, merged.Merge(records...).Conflicts)
+		require.Equal(t, pinned.Register, merged.Lookup(0))
+	}
+}

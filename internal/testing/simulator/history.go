@@ -120,13 +120,21 @@ func (c *Cluster) mayRepeatVersions(author hostid.Node) bool {
 	return slices.ContainsFunc(c.Hosts, func(host *Host) bool { return host.MayRepeatVersions && host.ID().Node == author })
 }
 
+// isSameWrite lets an author whose disk was rolled back repeat a transfer with another pin, which no safety rule reads.
+func (c *Cluster) isSameWrite(known, stored ring.Register) bool {
+	if author := c.byNode[stored.Author.Node]; author != nil && author.Counters[rollbackCounter] > 0 {
+		stored.IsPinned = known.IsPinned
+	}
+	return known == stored
+}
+
 func (h *Host) commitRecord(record ring.Record) {
 	c := h.cluster
 	for _, known := range c.history.records[record.Version] {
 		if known == record {
 			return
 		}
-		if !known.Intersect(record.Span).IsEmpty() && known.Register != record.Register && !c.mayRepeatVersions(record.Author.Node) {
+		if !known.Intersect(record.Span).IsEmpty() && !c.isSameWrite(known.Register, record.Register) && !c.mayRepeatVersions(record.Author.Node) {
 			c.ReportViolation(Agreement, "%s stored %s, which has the version of %s", h, c.formatValue(record), c.formatValue(known))
 		}
 	}
