@@ -53,10 +53,10 @@ func TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate(t *testing
 	}
 }
 
-// findDuplicateUntilStale starts a container on host every second, from the moment that it serves until the fleet must have converged.
+// findDuplicateUntilStale starts a container on host every second, from the moment that it serves.
 func findDuplicateUntilStale(cluster *simulator.Cluster, host, other *simulator.Host) error {
 	cluster.RunUntil(time.Minute, func() bool { return host.IsServing() || host.Successor != nil })
-	for deadline := cluster.Now() + verification.MaxSpreadDuration; host.Successor == nil && cluster.Now() < deadline; cluster.RunFor(time.Second) {
+	for deadline := cluster.Now() + time.Minute; host.Successor == nil && cluster.Now() < deadline; cluster.RunFor(time.Second) {
 		call := host.AllocateNext().Wait()
 		if _, isHeld := other.Node.Allocator.LookupOffset(call.Result); isHeld && call.Err == nil {
 			return fmt.Errorf("%s has allocated offset %d, which %s holds", host, call.Result, other)
@@ -128,4 +128,19 @@ func TestDonorGrantsAtOnceAfterItsKeepersHaveLostPower(t *testing.T) {
 		require.NoError(t, recipient.Claim(donor.Node.Allocator.CopySpace().Ready.Minimum()).Wait().Err)
 		require.Less(t, cluster.Now()-startedAt, 10*time.Millisecond)
 	}
+}
+
+func TestDeferralLastsUntilTheLostGrantHasArrived(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
+		cluster, donor, recipient := restoreDuringLateWaves(t, seed, 0, true)
+		cluster.PollUntil(time.Minute, func() bool {
+			if donor.IsServing() && donor.Node.Allocator.CopySpace().Ready.Intersects(&recipient.Node.Allocator.CopySpace().Held.Bitmap) {
+				violation = fmt.Errorf("seed %d: an address that %s holds is ready on %s", seed, recipient, donor)
+			}
+			return violation != nil || donor.Successor != nil
+		})
+	}
+	knownbug.ExpectFailure(t, "N596", violation, "is ready on")
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -85,8 +84,7 @@ func TestFailedDiskOfAnotherHostAtThePreviousEndpointDelaysNoReboot(t *testing.T
 // supersedeGrant restores a donor without its grant, and moves the address until its record
 // supersedes the recipient's. It returns the recipient, and the offset of its allocation "unrelated".
 func supersedeGrant(t *testing.T, rebootsWhileCutOff bool, healDelay time.Duration) (*simulator.Host, block.Offset) {
-	// From version 6 the recipient records its pin, and that record would conflict with the moves below.
-	cluster, hosts := startClusterWithOptions(t, 5, simulator.Options{FoundingVersion: replica.Version5})
+	cluster, hosts := startCluster(t, 5)
 	donor, recipient := hosts[3], hosts[4]
 	recipient.Config.Boot++
 	recipient.Reboot()
