@@ -96,6 +96,7 @@ Each file records one design decision: the problem, the options with their figur
 ## Releasing and reusing an address
 
 - [One table of holds](address-holds.md)
+- [Pins travel in the ring](pins.md)
 - [One gate before an address is reused](release-gate.md)
 - [A gate that busy containers cannot stall](namespace-index.md)
 - [Releases: while the address is configured, and while the daemon is down](release-while-configured.md)
