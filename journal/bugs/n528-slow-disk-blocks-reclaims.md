@@ -11,3 +11,5 @@
 **Test.** `TestSlowHostReturnsToActiveAndBlocksNoReclaim` and `TestAnswerOutlastsASyncThatTimesOut`.
 
 **Cost.** See [the design](../presence-checks.md#cost), which also lists the failed attempts.
+
+**Limit.** On real daemons the reclaim finishes with device flushes of 0.4 s and 1.3 s. It does not at 2.5 s, where one fsync of a growing file on ext4 took 8.6 s. No link outlasts such a wait, so the host is not connected, and reports `storage failed`. It blocks the reclaim as any host with a failed disk does, and was not fenced. The simulator's 2.5 s are those of a whole sync.
