@@ -121,7 +121,7 @@ func TestLastResortLeavesAPinnedAddressWhileItsOwnerHasDeferredOnes(t *testing.T
 	cluster, _, peer, offset := startWithReleasedClaim(t)
 	for _, host := range cluster.Hosts {
 		host.RunOnLoop("defer all addresses", func() {
-			host.Node.Allocator.SetDeferred([]block.Span{host.Node.Replica.Ring().Span()})
+			host.Node.Allocator.SetDeferred(slices.Collect(host.Node.Allocator.CopySpace().Owned.Spans()))
 			host.Node.Allocator.SetAwaitingGrants(true)
 		})
 	}

@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
@@ -88,31 +90,35 @@ func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) 
 		"snapshot":                         {takesSnapshot: true, grantDelay: time.Second},
 		"grant after a day":                {grantDelay: allocator.PinLifetime + time.Hour},
 	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
-			host, owner := cluster.Hosts[0], cluster.Hosts[1]
-			offset := refilltest.FindLowestFree(owner) + 9
-			deliverClaim := delayClaims(cluster, owner)
-			require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
-			if test.takesSnapshot {
-				host.Disk.RequestSnapshot()
+		// At version 5 the grant has no pin of its own.
+		for _, version := range []replica.Version{replica.Version5, replica.Version6} {
+			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
+				cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/24", FoundingVersion: version}, 3)
+				cluster.RunFor(refilltest.SettleTime)
+				host, owner := cluster.Hosts[0], cluster.Hosts[1]
+				offset := refilltest.FindLowestFree(owner) + 9
+				deliverClaim := delayClaims(cluster, owner)
+				require.ErrorIs(t, host.Claim(offset).Wait().Err, allocator.ErrNotOwned)
+				if test.takesSnapshot {
+					host.Disk.RequestSnapshot()
+					cluster.RunFor(time.Second)
+				}
+				host.CrashKeeping(0)
+				if test.grantDelay > 0 {
+					host.Start()
+					cluster.RunFor(test.grantDelay)
+				}
+				deliverClaim()
 				cluster.RunFor(time.Second)
-			}
-			host.CrashKeeping(0)
-			if test.grantDelay > 0 {
-				host.Start()
-				cluster.RunFor(test.grantDelay)
-			}
-			deliverClaim()
-			cluster.RunFor(time.Second)
-			if !host.IsRunning() {
-				host.Start()
-			}
-			cluster.RunFor(time.Minute)
-			require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
-			require.Equal(t, 150, host.AllocateMany(150))
-			require.NoError(t, host.Claim(offset).Wait().Err)
-		})
+				if !host.IsRunning() {
+					host.Start()
+				}
+				cluster.RunFor(time.Minute)
+				require.Equal(t, 1, host.Node.Allocator.CountOwned(block.NewSpan(offset, offset+1)))
+				require.Equal(t, 150, host.AllocateMany(150))
+				require.NoError(t, host.Claim(offset).Wait().Err)
+			})
+		}
 	}
 }
 
@@ -318,12 +324,13 @@ func TestPauseOfWaitingStartsLeavesThePinnedAddress(t *testing.T) {
 	// The later pause follows the answer that no source is in reach.
 	for _, pausedAt := range []time.Duration{20 * time.Millisecond, 700 * time.Millisecond} {
 		cluster, host, _, offset := startWithReleasedClaim(t)
-		startBurstWithPausedPeers(cluster, host, pausedAt+50*time.Millisecond)
+		startBurstWithPausedPeers(cluster, host, pausedAt+2*time.Second+time.Millisecond)
 		cluster.RunFor(pausedAt)
 		host.Pause()
 		cluster.RunFor(2 * time.Second)
 		host.Resume()
 		cluster.RunFor(time.Second)
+		require.True(t, host.Node.Allocator.HasHold(hold.Pinned, offset), "paused at %s", pausedAt)
 		require.NoError(t, host.Claim(offset).Wait().Err, "paused at %s", pausedAt)
 	}
 }
