@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/runtime/kubernetes/cniconfig"
@@ -28,6 +29,13 @@ func (o *options) installExecutables() error {
 		err = errors.Join(err, nodefs.InstallExecutable(filepath.Join(o.executableDirectory, name), o.pluginDirectory))
 	}
 	return err
+}
+
+// lacksPlugin reports whether another program has deleted a plugin that installExecutables copies.
+func (o *options) lacksPlugin() bool {
+	return o.pluginDirectory != "" && slices.ContainsFunc(cniconfig.PluginNames, func(name string) bool {
+		return !nodefs.HasMarker(filepath.Join(o.pluginDirectory, name))
+	})
 }
 
 func (a *agent) setReadiness(isReady bool) error {

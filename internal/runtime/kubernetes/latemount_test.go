@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -70,4 +71,13 @@ func TestBadUpgradeHaltsAfterTheRuntimeDirectoryWasEmptied(t *testing.T) {
 	node.waitForAllocation()
 	node.startPod(podSpec{ringletScript: "exit 9"}).waitForLog(t, "dry run")
 	node.waitForAllocation()
+}
+
+func TestDeletedPluginIsInstalledAgain(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	t.Parallel()
+	pod := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t)).startPod(podSpec{}).waitUntilReady(t)
+	path := pod.options.pluginDirectory + "/ringlet-veth"
+	require.NoError(t, os.Remove(path))
+	require.Eventually(t, func() bool { return nodefs.HasMarker(path) }, 6*supervisor.CheckInterval, 10*time.Millisecond)
 }

@@ -152,7 +152,7 @@ func (a *agent) updateNode(running *daemon, status api.Status, canServe bool) {
 	var err error
 	config, saveErr := a.options.getNetworkConfig(), a.saveSettings()
 	// The plugins follow the daemon, since a daemon understands every older plugin.
-	if !running.isInstalled {
+	if !running.isInstalled || a.options.lacksPlugin() {
 		err = a.options.installExecutables()
 		running.isInstalled = err == nil
 	}
