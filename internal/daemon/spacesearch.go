@@ -19,7 +19,8 @@ type spaceSearchResult struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-// searchForSpace waits for a free address of a pool as a request does, but allocates none.
+// searchForSpace waits for a free address of the default pool as a request does, but allocates none.
+// For a named pool it only reads the counts, because a search would give every idle host a reserve of that pool.
 func (i *instance) searchForSpace(request spaceSearchRequest) (spaceSearchResult, error) {
 	pool, err := block.ParsePoolName(request.Pool)
 	space := i.node.Allocator.ViewPool(pool)
@@ -33,8 +34,13 @@ func (i *instance) searchForSpace(request spaceSearchRequest) (spaceSearchResult
 	}
 	deadline := i.loop.Now() + refill.RequestTimeout
 	return awaitLoop(i, api.RequestTimeout, func(done func(spaceSearchResult, error)) {
+		if pool != block.DefaultPool {
+			count, isKnown := i.node.Refill.EstimatePoolFreeCount(pool)
+			done(spaceSearchResult{IsFull: (isKnown && count == 0) || len(i.node.Network.Neighbors()) == 0}, nil)
+			return
+		}
 		i.node.Enqueue(refill.Request{
-			Request: allocator.Request{Pool: pool}, Deadline: deadline,
+			Deadline: deadline,
 			Guard: func(refill.Assignment) (_ allocator.Allocation, err error) {
 				if space.Counts().Free == 0 {
 					err = allocator.ErrNoSpace

@@ -92,3 +92,25 @@ func TestStatusJudgesThePoolOfItsNetwork(t *testing.T) {
 	require.Equal(t, 50, getStatusCode(inPool))
 	require.Zero(t, getStatusCode(""))
 }
+
+func TestStatusTakesNoAddressOfAPool(t *testing.T) {
+	runIsolated(t, nil, func() {
+		endpoints := []string{"127.0.0.1:6790", "127.0.0.2:6790"}
+		var hosts []*host
+		for index, endpoint := range endpoints {
+			hosts = append(hosts, startHost(t, nil, "--cidr", "10.32.0.0/27", "--name", fmt.Sprint("a-", index), "--listen", endpoint, "--join", strings.Join(endpoints, ","), "--scan", "off"))
+		}
+		user, idle := hosts[0], hosts[1]
+		user.runRinglet("init")
+		idle.waitUntilServing()
+		user.runRinglet("pool", "add", "red", "10.32.0.8/30")
+		for index := range 4 {
+			waitForSuccess(t, user.formatCommand("allocate", fmt.Sprint("pooled-", index), "--pool", "red")...)
+		}
+		status := pluginCall{command: "STATUS", version: "1.1.0", ipamField: strings.Replace(idle.formatIPAMField(), "{", `{"pool": "red",`, 1)}
+		waitUntil(t, "STATUS fails", func() bool { return idle.callPlugin(status).Code == 50 })
+		user.runRinglet("release", "pooled-0")
+		waitUntil(t, "STATUS succeeds", func() bool { return idle.callPlugin(status).Code == 0 })
+		require.Zero(t, idle.getOverview().Pools[0].FreeCount)
+	})
+}
