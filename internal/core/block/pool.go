@@ -38,7 +38,12 @@ type PoolRange struct {
 	State  RangeState   `cbor:"2,keyasint"`
 	// Stamp is the PoolChange.Stamp that made the range pending or draining.
 	Stamp uint64 `cbor:"3,keyasint,omitempty"`
+	// IsReversed means that a pending range has been active before, or that a draining one has not.
+	IsReversed bool `cbor:"4,keyasint,omitempty"`
 }
+
+// hasBeenActive reports whether the pool's containers may have addresses of r.
+func (r PoolRange) hasBeenActive() bool { return (r.State == RangePending) == r.IsReversed }
 
 // RangeState says who gets the addresses of a PoolRange. model/plan/pools.pml has the transitions.
 type RangeState uint8
@@ -155,7 +160,7 @@ func (p *Plan) CollectChangingOffsets() *Set {
 func (p *Plan) ListUnmasqueradedPrefixes() (prefixes []netip.Prefix) {
 	for _, pool := range p.Pools {
 		for _, listed := range pool.Ranges {
-			if span, _ := p.ToSpan(listed.Prefix); !pool.Masquerades && listed.State != RangePending {
+			if span, _ := p.ToSpan(listed.Prefix); !pool.Masquerades && listed.hasBeenActive() {
 				prefixes = append(prefixes, p.ToPrefixes(span)...)
 			}
 		}

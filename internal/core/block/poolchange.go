@@ -32,6 +32,14 @@ type PoolChange struct {
 	// Site and Masquerades are for StepAdd. A nil Masquerades keeps the pool's setting.
 	Site        string `cbor:"5,keyasint,omitempty"`
 	Masquerades *bool  `cbor:"6,keyasint,omitempty"`
+	// RecordsReversal lets StepAdd and StepDrain set PoolRange.IsReversed, which needs cluster version 6.
+	RecordsReversal bool `cbor:"7,keyasint,omitempty"`
+}
+
+// beginTransition returns previous in state, which is RangePending or RangeDraining.
+func (c PoolChange) beginTransition(previous PoolRange, state RangeState) PoolRange {
+	isReversed := c.RecordsReversal && previous.hasBeenActive() == (state == RangePending)
+	return PoolRange{Prefix: previous.Prefix, State: state, Stamp: c.Stamp, IsReversed: isReversed}
 }
 
 func (p *Plan) changePool(change PoolChange) (hasChanged bool, err error) {
@@ -66,7 +74,7 @@ func (p *Plan) addPoolRange(change PoolChange) (hasChanged bool, err error) {
 	case !isFound:
 		pool.Ranges, hasChanged = slices.Insert(pool.Ranges, index, added), true
 	case pool.Ranges[index].State == RangeDraining:
-		pool.Ranges[index], hasChanged = added, true
+		pool.Ranges[index], hasChanged = change.beginTransition(pool.Ranges[index], RangePending), true
 	}
 	p.storePool(pool)
 	return hasChanged, nil
@@ -97,7 +105,7 @@ func (p *Plan) drainPool(change PoolChange) (hasChanged bool) {
 	pool := p.copyPool(change.Name)
 	for index, listed := range pool.Ranges {
 		if listed.State != RangeDraining {
-			pool.Ranges[index], hasChanged = PoolRange{listed.Prefix, RangeDraining, change.Stamp}, true
+			pool.Ranges[index], hasChanged = change.beginTransition(listed, RangeDraining), true
 		}
 	}
 	p.storePool(pool)

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/planning"
 	"ringlet/internal/protocol/view"
@@ -64,7 +65,7 @@ func (r *Runner) checkPoolSite(request api.PoolAddition) error {
 
 // beginTransition waits for a revision of its own, which invalidates the proposal of any interrupted command.
 func (c *poolCommand) beginTransition(change block.PoolChange, next func()) {
-	change.Stamp = c.environment.Random.Uint64()
+	change.Stamp, change.RecordsReversal = c.environment.Random.Uint64(), c.node.Replica.Supports(replica.FeatureReversedRanges)
 	c.requestStep(change, true, next)
 }
 

@@ -143,6 +143,26 @@ func TestFailedRemovalKeepsEveryRangeOfAPool(t *testing.T) {
 	require.Len(t, a[0].Node.Replica.Plan().FindPool(poolName).Ranges, 3)
 }
 
+func TestReversedTransitionOfARangeKeepsItsMasquerading(t *testing.T) {
+	for _, hasBeenActive := range []bool{false, true} {
+		cluster, a, b := startSites(t, 0)
+		moveOffset(t, cluster, b[2])
+		if hasBeenActive {
+			require.NoError(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+			require.NoError(t, b[2].ClaimFrom(poolName, poolOffset).Wait().Err)
+		}
+		cluster.Isolate(b[2])
+		for step := range 4 {
+			if isAddition := step%2 == 0; isAddition == hasBeenActive {
+				require.Error(t, a[0].RemovePool(poolName).Wait().Err)
+			} else {
+				require.Error(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+			}
+			require.Equal(t, hasBeenActive, len(a[1].Node.Replica.Plan().ListUnmasqueradedPrefixes()) > 0, "step %d", step)
+		}
+	}
+}
+
 func TestPlanChangeNamesAContainerWithoutAnAllocation(t *testing.T) {
 	reservation := block.Change{Reserved: &block.Reservation{Prefix: netip.MustParsePrefix(poolCIDR)}}
 	for _, listHolders := range []func(*simulator.Host) []api.ReservedHolder{
