@@ -3,12 +3,15 @@ package containers
 import (
 	"net"
 	"net/netip"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"ringlet/internal/testing/prerequisite"
 )
 
 func TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall(t *testing.T) {
@@ -48,6 +51,7 @@ func TestPublishedPortLeavesTheAddressesOfServicesAlone(t *testing.T) {
 		host := startSingleHost(t, fleetBlock)
 		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
 		runCommand(t, "sh", "-ec", "ip link add kube-ipvs0 type bridge; ip address add 10.96.0.1 dev kube-ipvs0; ip address add fd96::1 dev kube-ipvs0 nodad")
+		runCommand(t, "ip", "address", "add", uplinkAddress, "dev", "kube-ipvs0")
 		service, err := net.ListenUDP("udp", &net.UDPAddr{Port: 8080})
 		require.NoError(t, err)
 		client, clientCall := newVethContainer(t, "client")
@@ -77,5 +81,29 @@ func TestPublishedPortLeavesTheAddressesOfServicesAlone(t *testing.T) {
 		runCommand(t, "nft", "flush", "ruleset")
 		waitUntil(t, "the mappings are restored", func() bool { return listOwnMappings(t) != "" })
 		require.True(t, reachesService("10.96.0.2"))
+	})
+}
+
+func TestCheckAcceptsThePublishedPortsOfTheOtherRelease(t *testing.T) {
+	releasedPath := prerequisite.BuildProgram(t, binaryDirectory, prerequisite.LatestRelease, vethPlugin)
+	runIsolated(t, []string{"nft"}, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "server")
+		call.fields = portMappings
+		attached, _ := host.attachContainer(call)
+		require.NoError(t, host.Signal(unix.SIGSTOP))
+		attached.command = "CHECK"
+		current := host.newPluginCommand(attached)
+		released := exec.Command(releasedPath)
+		released.Env, released.Stdin = current.Env, current.Stdin
+		output, err := released.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+
+		// Commit 6a547762 has no such chain.
+		runCommand(t, "nft", "flush chain ip ringlet_hostports guard_loopback; delete chain ip ringlet_hostports guard_loopback")
+		require.Zero(t, host.runPluginCommand("CHECK", attached))
+		require.NoError(t, host.Signal(unix.SIGCONT))
+		waitForSuccess(t, "nft", "list", "chain", "ip", "ringlet_hostports", "guard_loopback")
 	})
 }

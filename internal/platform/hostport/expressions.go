@@ -90,11 +90,12 @@ func matchDestination(family uint8, operator uint32, prefix []byte) expressions 
 	return matchHeader(unix.NFT_PAYLOAD_NETWORK_HEADER, offset, operator, prefix)
 }
 
-// matchDestinationSet matches a destination that is an element of the set called name.
-func matchDestinationSet(family uint8, name string) expressions {
+// matchDestinationOutsideSet matches a destination that is no element of the set called name.
+func matchDestinationOutsideSet(family uint8, name string) expressions {
 	sourceOffset, offset := getAddressOffsets(family)
 	return append(loadHeader(unix.NFT_PAYLOAD_NETWORK_HEADER, offset, offset-sourceOffset),
-		newExpression("lookup", rtnetlink.Attributes{}.AddString(unix.NFTA_LOOKUP_SET, name), field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_1})...)
+		newExpression("lookup", rtnetlink.Attributes{}.AddString(unix.NFTA_LOOKUP_SET, name),
+			field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_1}, field{unix.NFTA_LOOKUP_FLAGS, unix.NFT_LOOKUP_F_INV})...)
 }
 
 func matchPort(protocol uint8, port uint16) expressions {

@@ -105,7 +105,7 @@ func (o Owner) CheckMappings(mappings []Mapping) error {
 			return fmt.Errorf("the nftables table %s lacks the rule %q", tableName, missing[0].comment)
 		}
 		for _, family := range listFamilies(expected) {
-			if !query.hasBaseChains(family) {
+			if !query.hasChains(family, buildNATChains(family)) {
 				return fmt.Errorf("the nftables table %s is dormant, or lacks rules of its base chains", tableName)
 			}
 		}

@@ -39,6 +39,14 @@ func UpdateServiceAddresses() error {
 	})
 }
 
+func describeServiceSet(family uint8) rtnetlink.Attributes {
+	return newPayload(family).AddString(unix.NFTA_SET_TABLE, tableName).AddString(unix.NFTA_SET_NAME, serviceSet)
+}
+
+func (t *transaction) hasServiceSet(family uint8) bool {
+	return t.socket.Send(newRequest(unix.NFT_MSG_GETSET, 0, describeServiceSet(family))) == nil
+}
+
 // ensureServiceSet adds the set together with its elements, so that no mapping precedes them.
 func (t *transaction) ensureServiceSet(family uint8) {
 	// These are TYPE_IPADDR and TYPE_IP6ADDR, by which nft prints the keys.
@@ -46,8 +54,7 @@ func (t *transaction) ensureServiceSet(family uint8) {
 	if family == unix.NFPROTO_IPV6 {
 		keyType, keyBytes = 8, 16
 	}
-	t.appendChange(unix.NFT_MSG_NEWSET, unix.NLM_F_CREATE, newPayload(family).
-		AddString(unix.NFTA_SET_TABLE, tableName).AddString(unix.NFTA_SET_NAME, serviceSet).Add(unix.NFTA_SET_ID, encodeInteger(uint32(family))).
+	t.appendChange(unix.NFT_MSG_NEWSET, unix.NLM_F_CREATE, describeServiceSet(family).Add(unix.NFTA_SET_ID, encodeInteger(uint32(family))).
 		Add(unix.NFTA_SET_KEY_TYPE, encodeInteger(keyType)).Add(unix.NFTA_SET_KEY_LEN, encodeInteger(keyBytes)))
 	addresses, _ := listServiceAddresses(family) // The change that interrupts a dump also causes an UpdateServiceAddresses.
 	t.changeServiceElements(unix.NFT_MSG_NEWSETELEM, family, addresses)
@@ -82,7 +89,7 @@ func (t *transaction) listServiceElements(family uint8) (addresses []netip.Addr,
 	return addresses, err
 }
 
-// listServiceAddresses returns nothing on a host without serviceInterface.
+// listServiceAddresses omits an address that another interface has too, as if a Service uses the node's own.
 func listServiceAddresses(family uint8) (addresses []netip.Addr, _ error) {
 	socket, err := rtnetlink.Open(make([]byte, rtnetlink.DatagramBytes))
 	if err != nil {
@@ -97,12 +104,16 @@ func listServiceAddresses(family uint8) (addresses []netip.Addr, _ error) {
 	}
 	// NFPROTO_IPV4 and NFPROTO_IPV6 equal AF_INET and AF_INET6.
 	header := append([]byte{family}, make([]byte, unix.SizeofIfAddrmsg-1)...)
+	var others []netip.Addr
 	err = socket.Send(rtnetlink.Request{Kind: unix.RTM_GETADDR, Flags: unix.NLM_F_DUMP, Payload: header, Visit: func(reply []byte) {
-		if message := rtnetlink.Attributes(reply); message[0] == family && message.GetUint32(1) == device.Uint32() {
-			addresses = append(addresses, message[unix.SizeofIfAddrmsg:].FindAddress(unix.IFA_ADDRESS))
+		message := rtnetlink.Attributes(reply)
+		if address := message[unix.SizeofIfAddrmsg:].FindAddress(unix.IFA_ADDRESS); message[0] == family && message.GetUint32(1) == device.Uint32() {
+			addresses = append(addresses, address)
+		} else {
+			others = append(others, address)
 		}
 	}})
-	return addresses, err
+	return subtractAddresses(addresses, others), err
 }
 
 func subtractAddresses(addresses, removed []netip.Addr) []netip.Addr {

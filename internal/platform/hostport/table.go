@@ -45,30 +45,42 @@ type baseChain struct {
 	rules      []expressions
 }
 
-func buildBaseChains(family uint8) (chains []baseChain) {
-	var toHost expressions
+// buildNATChains keeps the number of rules that commit 6a547762 expects in each chain. Its plugin
+// and its daemon share the table with this release's during an upgrade or a rollback.
+func buildNATChains(family uint8) []baseChain {
+	toHost := matchDestinationOutsideSet(family, serviceSet)
 	if family == unix.NFPROTO_IPV6 {
 		// The kernel routes no packet from ::1 to a container, so a client must get a refusal and try 127.0.0.1.
-		toHost = matchDestination(family, unix.NFT_CMP_NEQ, netip.IPv6Loopback().AsSlice())
-	} else {
-		// route_localnet on the host's end of a pair would otherwise open the host's loopback services to
-		// its container. A neighbor could also reach a port that is published only on 127.0.0.1.
-		const loopbackIndex = 1
-		fromOutside := matchMeta(unix.NFT_META_IIF, unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex))
-		chains = []baseChain{{"guard_loopback", "filter", unix.NF_INET_PRE_ROUTING, rawPriority, []expressions{
-			slices.Concat(matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), fromOutside, dropPacket()),
-			slices.Concat(matchSource(family, loopbackNetwork), fromOutside, dropPacket()),
-		}}}
+		toHost = append(toHost, matchDestination(family, unix.NFT_CMP_NEQ, netip.IPv6Loopback().AsSlice())...)
 	}
-	toMappings := []expressions{
-		slices.Concat(matchDestinationSet(family, serviceSet), applyVerdict(unix.NFT_RETURN, nil)),
-		slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain)),
-	}
+	toMappings := slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain))
 	toMasquerading := slices.Concat(matchDestinationNAT(), jumpToChain(masqueradeChain))
-	return append(chains,
-		baseChain{"prerouting", "nat", unix.NF_INET_PRE_ROUTING, destinationNATPriority, toMappings},
-		baseChain{"output", "nat", unix.NF_INET_LOCAL_OUT, destinationNATPriority, toMappings},
-		baseChain{"postrouting", "nat", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}})
+	return []baseChain{
+		{"prerouting", "nat", unix.NF_INET_PRE_ROUTING, destinationNATPriority, append(buildLoopbackGuards(family), toMappings)},
+		{"output", "nat", unix.NF_INET_LOCAL_OUT, destinationNATPriority, []expressions{toMappings}},
+		{"postrouting", "nat", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}},
+	}
+}
+
+// buildLoopbackGuards returns the rules without which route_localnet, on the host's end of a pair, would open the
+// host's loopback services to its container. A neighbor could also reach a port that is published only on 127.0.0.1.
+func buildLoopbackGuards(family uint8) []expressions {
+	if family == unix.NFPROTO_IPV6 {
+		return nil
+	}
+	const loopbackIndex = 1
+	fromOutside := matchMeta(unix.NFT_META_IIF, unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex))
+	return []expressions{
+		slices.Concat(matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), fromOutside, dropPacket()),
+		slices.Concat(matchSource(family, loopbackNetwork), fromOutside, dropPacket()),
+	}
+}
+
+func buildBaseChains(family uint8) []baseChain {
+	if guards := buildLoopbackGuards(family); guards != nil {
+		return append(buildNATChains(family), baseChain{"guard_loopback", "filter", unix.NF_INET_PRE_ROUTING, rawPriority, guards})
+	}
+	return buildNATChains(family)
 }
 
 // buildRules returns the rules of an owner's mappings, in the order of their precedence.
@@ -104,8 +116,8 @@ func buildRules(hostInterface string, mappings []Mapping) (rules []rule) {
 	return rules
 }
 
-// hasBaseChains is false after an error, which the transaction that adds the chains then reports.
-func (t *transaction) hasBaseChains(family uint8) bool {
+// hasChains is false after an error, which the transaction that adds the chains then reports.
+func (t *transaction) hasChains(family uint8, chains []baseChain) bool {
 	isActive := false
 	query := newRequest(unix.NFT_MSG_GETTABLE, 0, newPayload(family).AddString(unix.NFTA_TABLE_NAME, tableName))
 	query.Visit = func(reply []byte) {
@@ -114,7 +126,7 @@ func (t *transaction) hasBaseChains(family uint8) bool {
 	if t.socket.Send(query) != nil || !isActive {
 		return false
 	}
-	return !slices.ContainsFunc(buildBaseChains(family), func(expected baseChain) bool {
+	return !slices.ContainsFunc(chains, func(expected baseChain) bool {
 		listed, err := t.listChain(family, tableName, expected.name)
 		return err != nil || len(listed) != len(expected.rules)
 	})
@@ -122,7 +134,7 @@ func (t *transaction) hasBaseChains(family uint8) bool {
 
 // ensureBaseChains keeps the containers' rules, so concurrent transactions may all repeat its changes.
 func (t *transaction) ensureBaseChains(family uint8) {
-	if t.hasBaseChains(family) {
+	if t.hasChains(family, buildBaseChains(family)) && t.hasServiceSet(family) {
 		return
 	}
 	table := newPayload(family).AddString(unix.NFTA_TABLE_NAME, tableName).Add(unix.NFTA_TABLE_FLAGS, encodeInteger(0))

@@ -30,16 +30,21 @@ func BuildReleasedExecutable(t testing.TB, parentDirectory string) string {
 	return BuildExecutable(t, parentDirectory, LatestRelease)
 }
 
-// BuildExecutable returns the path of the ringlet of commit, which it builds in parentDirectory unless it is there.
+// BuildExecutable is BuildProgram for ringlet.
 func BuildExecutable(t testing.TB, parentDirectory, commit string) string {
+	return BuildProgram(t, parentDirectory, commit, "ringlet")
+}
+
+// BuildProgram returns the path of the program name of commit, which it builds in parentDirectory unless it is there.
+func BuildProgram(t testing.TB, parentDirectory, commit, name string) string {
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	directory := filepath.Join(parentDirectory, commit)
-	path := filepath.Join(directory, "ringlet")
+	path := filepath.Join(directory, name)
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	output, err := exec.Command("env", "GOFLAGS=", "go", "build", "-C", ExtractSource(t, parentDirectory, commit), "-trimpath", "./cmd/ringlet").CombinedOutput()
+	output, err := exec.Command("env", "GOFLAGS=", "go", "build", "-C", ExtractSource(t, parentDirectory, commit), "-trimpath", "./cmd/"+name).CombinedOutput()
 	require.NoError(t, err, "build commit %s: %s", commit, output)
 	return path
 }
