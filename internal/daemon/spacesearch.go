@@ -19,30 +19,17 @@ type spaceSearchResult struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-// searchForSpace waits for a free address of the default pool as a request does, but allocates none.
-// For a named pool it only reads the counts, because a search would give every idle host a reserve of that pool.
+// searchForSpace waits for a free address as a request does, but allocates none. With request.Pool it is judgePool.
 func (i *instance) searchForSpace(request spaceSearchRequest) (spaceSearchResult, error) {
-	pool, err := block.ParsePoolName(request.Pool)
-	space := i.node.Allocator.ViewPool(pool)
-	if err == nil {
-		err = space.CheckUsable()
-	}
-	if err != nil {
-		return spaceSearchResult{Refusal: err.Error()}, nil
-	} else if space.Counts().Free > 0 {
-		return spaceSearchResult{}, nil
+	if request.Pool != "" {
+		return i.judgePool(request.Pool)
 	}
 	deadline := i.loop.Now() + refill.RequestTimeout
 	return awaitLoop(i, api.RequestTimeout, func(done func(spaceSearchResult, error)) {
-		if pool != block.DefaultPool {
-			count, isKnown := i.node.Refill.EstimatePoolFreeCount(pool)
-			done(spaceSearchResult{IsFull: (isKnown && count == 0) || len(i.node.Network.Neighbors()) == 0}, nil)
-			return
-		}
 		i.node.Enqueue(refill.Request{
 			Deadline: deadline,
 			Guard: func(refill.Assignment) (_ allocator.Allocation, err error) {
-				if space.Counts().Free == 0 {
+				if i.node.Allocator.ViewPool(block.DefaultPool).Counts().Free == 0 {
 					err = allocator.ErrNoSpace
 				}
 				return allocator.Allocation{}, err
@@ -55,5 +42,31 @@ func (i *instance) searchForSpace(request spaceSearchRequest) (spaceSearchResult
 				done(spaceSearchResult{IsFull: isFull}, nil)
 			},
 		})
+	})
+}
+
+// judgePool only reads counts. A search would give every idle host a reserve of the pool, and take pinned addresses.
+func (i *instance) judgePool(name string) (spaceSearchResult, error) {
+	pool, err := block.ParsePoolName(name)
+	space, plan := i.node.Allocator.ViewPool(pool), i.node.Allocator.Plan()
+	if err == nil {
+		err = space.CheckUsable()
+	}
+	if err != nil {
+		return spaceSearchResult{Refusal: err.Error()}, nil
+	}
+	// No count includes a static reservation, so none applies to a pool that has no other address.
+	counted := plan.CollectPoolOffsets(pool)
+	for _, reservation := range plan.ListReservations() {
+		if span, _ := plan.ToSpan(reservation.Prefix); reservation.IsStatic {
+			counted.RemoveSpan(span)
+		}
+	}
+	if space.Counts().Free > 0 || counted.IsEmpty() {
+		return spaceSearchResult{}, nil
+	}
+	return awaitLoop(i, api.RequestTimeout, func(done func(spaceSearchResult, error)) {
+		count, isKnown := i.node.Refill.EstimatePoolFreeCount(pool)
+		done(spaceSearchResult{IsFull: (isKnown && count == 0) || len(i.node.Network.Neighbors()) == 0}, nil)
 	})
 }

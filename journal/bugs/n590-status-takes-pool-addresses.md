@@ -6,7 +6,7 @@
 
 **Cause.** STATUS searched the pool as a request does, which counts as a use.
 
-**Fix.** For a named pool, STATUS reads the counts that the host already has.
+**Fix.** STATUS reads the counts that the host already has.
 
 **Test.** `TestStatusTakesNoAddressOfAPool`.
 

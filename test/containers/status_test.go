@@ -80,6 +80,9 @@ func TestStatusJudgesThePoolOfItsNetwork(t *testing.T) {
 	const inPool = `"pool": "red",`
 	require.Equal(t, 50, getStatusCode(inPool), "the pool does not exist")
 	host.runRinglet("pool", "add", "red", "10.32.0.8/30")
+	host.runRinglet("reserve", "--static", "10.32.0.8/30")
+	require.Zero(t, getStatusCode(inPool), "a request can name an address")
+	host.runRinglet("unreserve", "10.32.0.8/30")
 	host.fillBlock(13 - 4)
 	require.Equal(t, 50, getStatusCode(""))
 	require.Zero(t, getStatusCode(inPool))
@@ -112,5 +115,14 @@ func TestStatusTakesNoAddressOfAPool(t *testing.T) {
 		user.runRinglet("release", "pooled-0")
 		waitUntil(t, "STATUS succeeds", func() bool { return idle.callPlugin(status).Code == 0 })
 		require.Zero(t, idle.getOverview().Pools[0].FreeCount)
+
+		t.Log("the only free address outside the pool is a released static one")
+		static := strings.TrimSpace(user.runRinglet("allocate", "static", "--address", "10.32.0.2"))
+		for index := range 29 - 4 - 1 {
+			waitForSuccess(t, user.formatCommand("allocate", fmt.Sprint("plain-", index))...)
+		}
+		user.runRinglet("release", "static")
+		waitUntil(t, "STATUS succeeds", func() bool { return idle.callPlugin(pluginCall{command: "STATUS", version: "1.1.0"}).Code == 0 })
+		require.Contains(t, idle.runRinglet("lookup", static), "a-0")
 	})
 }
