@@ -71,6 +71,9 @@ func (t *topology) isSandbox(entry *indexEntry, request Request) bool {
 			hasAddress[address.linkIndex], hasIPv4 = true, hasIPv4 || address.Is4()
 		}
 	}
+	if hasIPv4 && t.isHostNetwork(entry) {
+		return false
+	}
 	links, hasGuest := t.getLinks(entry), map[uint32]bool{}
 	for _, port := range links.byIndex {
 		if port.kind == tunKind && port.masterIndex != 0 && port.isOpenEthernet() {

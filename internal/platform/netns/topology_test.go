@@ -98,3 +98,15 @@ func TestAddressOnOneInterfaceHidesNoSandboxOnAnother(t *testing.T) {
 			describeScan(t, scanner.ReadNamespaces(Request{IsThorough: true})))
 	})
 }
+
+func TestThoroughScanGivesNoPeerIDToAnotherHostOfTheMachine(t *testing.T) {
+	runIsolated(t, func() {
+		runScript(t, connectFunction+`connect "" outside 192.0.2.1; connect "-n outside" other 192.0.2.3
+			ip -n outside link add lan up type bridge; for port in eth0 other; do ip -n outside link set $port master lan; done
+			ip -n outside link add direct up type veth peer name eth1 netns other; ip -n outside address add 192.0.2.4 dev direct`)
+		scanner.ReadsOnlyPeers = true
+		for range 3 {
+			require.Len(t, describeScan(t, scanner.ReadNamespaces(Request{IsThorough: true})), 1)
+		}
+	})
+}
