@@ -103,7 +103,10 @@ type Gate struct {
 	claimWaiters []func()
 	// nextSharedClaimAt is the earliest time of the next claims of the addresses that hosts share.
 	nextSharedClaimAt time.Duration
-	subscribers       []func()
+	// nextClaimRetryAt is the same for the claims that have failed. A claim makes the owner
+	// scan, so two hosts that have each other's addresses would otherwise never rest.
+	nextClaimRetryAt time.Duration
+	subscribers      []func()
 }
 
 // New makes local gate its released addresses. A nil scanner finds no namespace.
@@ -208,6 +211,9 @@ func (g *Gate) beginScan() {
 		g.isScanning, g.latestDuration = false, now-beganAt
 		g.restUntil = now + min(g.latestDuration, slowScanTime)
 		g.task.Reschedule(max(min(g.nextDelay, g.computeRetryDelay()), g.restUntil-now))
+		if len(ticket.Commands) > 0 {
+			g.nextClaimRetryAt = 0
+		}
 		g.claimConfigured()
 		for _, callback := range ticket.Commands {
 			g.environment.Post(callback)
@@ -252,9 +258,13 @@ func (g *Gate) claimConfigured() {
 	if claimsShared {
 		g.nextSharedClaimAt = g.environment.Now() + sharedClaimInterval
 	}
+	retriesClaims := g.environment.Now() >= g.nextClaimRetryAt
+	if retriesClaims {
+		g.nextClaimRetryAt = g.environment.Now() + batchDelay
+	}
 	for _, entry := range g.gated {
 		offset := entry.Offset
-		isDue := entry.IsConfigured && (claimsShared || !g.isShared(offset))
+		isDue := entry.IsConfigured && (claimsShared || !g.isShared(offset)) && (retriesClaims || g.claimErrors[offset] == nil)
 		if !isDue || g.isOwned(offset) || g.isClaiming[offset] || len(g.isClaiming) >= maxPendingClaimCount {
 			continue
 		}
