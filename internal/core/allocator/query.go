@@ -134,3 +134,10 @@ func (a *Allocator) GetLastSequence() uint64 {
 	defer a.mutex.Unlock()
 	return a.lastSequence
 }
+
+// AwaitsFirstScan is Counts.IsUnscanned without the counts.
+func (a *Allocator) AwaitsFirstScan() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.quarantined.AwaitsFirstScan()
+}

@@ -101,3 +101,36 @@ func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {
 		require.True(t, isGated)
 	}
 }
+
+func TestHostsThatHaveEachOthersAddressesRest(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	for _, owner := range cluster.Hosts[:2] {
+		offset := refilltest.FindLowestFree(owner)
+		for _, holder := range cluster.Hosts[:2] {
+			holder.Kernel.HostAddresses.Add(offset)
+		}
+		owner.Kernel.ScanDuration = 5 * time.Millisecond
+		owner.Node.Allocator.Quarantine.AwaitScan(func() {})
+	}
+	cluster.RunFor(10 * time.Second)
+	cluster.Hosts[0].Node.Allocator.Quarantine.AwaitScan(func() {})
+	scanCount := cluster.SumCounters()["gate.scans"]
+	cluster.RunFor(10 * time.Second)
+	require.Less(t, cluster.SumCounters()["gate.scans"]-scanCount, uint64(40))
+}
+
+func TestHostWhoseFirstScanFailsCollectsNoSpace(t *testing.T) {
+	for index := range 4 {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/22"}, 4, 3)
+		cluster.RunFor(refilltest.SettleTime)
+		failing := sites[0][index]
+		failing.Crash()
+		failing.Kernel.FailsScans = true
+		failing.Start()
+		ownedCount := failing.Node.Allocator.Counts().Owned
+		cluster.RunFor(time.Minute)
+		sites[1][0].AllocateMany(1024)
+		cluster.RunFor(time.Minute)
+		require.LessOrEqual(t, failing.Node.Allocator.Counts().Owned, ownedCount, "%s", failing)
+	}
+}

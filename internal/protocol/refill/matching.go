@@ -132,7 +132,7 @@ func (m *matchmaker) canMatchFor(recipient ownership.Recipient) bool {
 // canCollectFor reports whether recipient needs exports, and this host can take addresses and export them.
 // That includes a drained host, since its site may have no other matchmaker.
 func (m *matchmaker) canCollectFor(recipient ownership.Recipient) bool {
-	return m.host.Owner.NeedsExport(recipient) && m.sender.CanOrder() && m.sender.CanGiveTo(recipient)
+	return m.host.Owner.NeedsExport(recipient) && m.sender.CanCollect() && m.sender.CanGiveTo(recipient)
 }
 
 // isCollected is true for a last resort only if selected may reject a relayed one,
@@ -143,7 +143,7 @@ func (m *matchmaker) isCollected(selected *source, part order) bool {
 		return false
 	}
 	if part.IsLastResort {
-		return mayRejectRelayedRequest(m.host, selected) && m.sender.CanOrder() && m.sender.CanGiveTo(part.Recipient)
+		return mayRejectRelayedRequest(m.host, selected) && m.sender.CanCollect() && m.sender.CanGiveTo(part.Recipient)
 	}
 	return selected.scope < scopeSite && !selected.isForeign() && m.canCollectFor(part.Recipient)
 }

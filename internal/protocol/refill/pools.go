@@ -113,6 +113,16 @@ func (r *Refill) openMarket(pool string) *market {
 	return opened
 }
 
+// restoreReserves counts the start of the daemon as a use of each pool of which the host has a free address,
+// because the log lacks the time of the last request.
+func (r *Refill) restoreReserves() {
+	for _, pool := range r.host.State.Plan().Pools {
+		if counts := r.host.Allocator.ViewPool(pool.Name).Counts(); counts.Free+counts.Gated > 0 {
+			r.openMarket(pool.Name).pool.usedAt = r.host.Now()
+		}
+	}
+}
+
 // scheduleEndOfUse lets the host report, and so give up, its reserve once it no longer uses the pool.
 func (m *market) scheduleEndOfUse() {
 	if m.demand.usesPool() {

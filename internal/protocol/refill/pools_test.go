@@ -267,3 +267,20 @@ func TestEachMatchmakerHasAStockOfANewPool(t *testing.T) {
 		return host.Node.Allocator.ViewPool(poolName).Counts().Free >= poolSize/(3*3)/2
 	}), 3*3)
 }
+
+func TestRestartKeepsTheReserveOfAPoolWithoutAnAllocation(t *testing.T) {
+	cluster := newPoolCluster(t, 12, "")
+	for _, host := range cluster.Hosts[:12] {
+		require.NoError(t, host.AllocateFrom(poolName).Wait().Err)
+		cluster.RunFor(time.Second)
+		host.ReleaseAll()
+		cluster.RunFor(time.Second)
+		host.Crash()
+		host.Start()
+	}
+	cluster.RunFor(time.Minute)
+	for _, host := range cluster.Hosts[:12] {
+		cluster.Isolate(host)
+		require.NoError(t, host.AllocateFrom(poolName).Wait().Err, "%s", host)
+	}
+}

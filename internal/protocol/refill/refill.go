@@ -71,6 +71,7 @@ func (r *Refill) Start(self hostid.Node) {
 	host.State.Subscribe(r.handleReplicaChange)
 	host.Member.Subscribe(scheduleUpdates)
 	host.Owner.Subscribe(r.forEachMarket((*market).handleOwnershipChange))
+	r.restoreReserves()
 	scheduleUpdates()
 }
 

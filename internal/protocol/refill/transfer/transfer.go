@@ -100,8 +100,11 @@ func (s *Sender) CanOrder() bool {
 	return s.host.Owner.CanReceive() && !s.IsDraining && s.host.Allocator.Mode() == allocator.Open
 }
 
+// CanCollect reports whether the host may ask for space that it will pass on. It can give none before its first scan.
+func (s *Sender) CanCollect() bool { return s.CanOrder() && !s.host.Allocator.AwaitsFirstScan() }
+
 // CanTrade reports whether the host may both take and give space on its own initiative.
-func (s *Sender) CanTrade() bool { return s.CanOrder() && !s.IsRetiring && s.host.IsEligible() }
+func (s *Sender) CanTrade() bool { return s.CanCollect() && !s.IsRetiring && s.host.IsEligible() }
 
 // CanGive reports whether the host may start a grant. The
 // allocator is Closed while a rebooted host checks whether its state is stale.
