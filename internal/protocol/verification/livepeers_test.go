@@ -48,7 +48,7 @@ func TestRecentImageThatItsPeersRefuseNeverServes(t *testing.T) {
 func TestRecentImageBehindASlowLinkNeverServes(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{700 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2 * time.Second} {
-		for seed := range uint64(4) {
+		for seed := range uint64(16) {
 			t.Run(fmt.Sprint(roundTrip, " seed ", seed), func(t *testing.T) {
 				cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, HasFastBoot: seed%2 == 0}, 3, 1)
 				depot := sites[1][0]

@@ -28,8 +28,9 @@ func newDialTimeouts(clock env.Loop) dialTimeouts {
 	return dialTimeouts{expiring.NewCache[string, int](clock, dialTimeoutLifetime)}
 }
 
-func (d *dialTimeouts) selectDialTimeout(endpoint string) time.Duration {
-	if count, _ := d.timeoutCounts.GetEntry(endpoint); count%longDialPeriod == 1 {
+// selectDialTimeout makes every redial a long one if isUnverified, because the host then concludes from silence that it is cut off.
+func (d *dialTimeouts) selectDialTimeout(endpoint string, isUnverified bool) time.Duration {
+	if count, _ := d.timeoutCounts.GetEntry(endpoint); count%longDialPeriod == 1 || (count > 0 && isUnverified) {
 		return longDialTimeout
 	}
 	return env.DialTimeout

@@ -27,6 +27,8 @@ type livePeers struct {
 	// failures holds, by endpoint, the running peers whose last gossip link or dial has failed.
 	failures         expiring.Cache[string, failedPeer]
 	longestRoundTrip time.Duration
+	// released is the peer of the last link that either side has closed on purpose while the host had no other.
+	released failedPeer
 }
 
 // ListLivePeers returns the peers that have proved to run, while the host's boot is not confirmed. A peer may appear twice.
@@ -37,6 +39,9 @@ func (t *Table) ListLivePeers() (peers []messaging.LivePeer) {
 			failed.State = messaging.PeerConnecting
 		}
 		peers = append(peers, failed.LivePeer)
+	}
+	if t.Environment.Now() < t.released.graceEnd {
+		peers = append(peers, t.released.LivePeer)
 	}
 	for _, l := range t.ListAll() {
 		switch _, hasFailed := t.failures.GetEntry(l.endpoint); {
@@ -52,6 +57,14 @@ func (t *Table) ListLivePeers() (peers []messaging.LivePeer) {
 
 // GetLongestRoundTrip returns the longest time that a machine has taken to accept a dial.
 func (t *Table) GetLongestRoundTrip() time.Duration { return t.longestRoundTrip }
+
+// recordLinkRelease covers the time until the next dial is accepted. On a slow path, two hosts can close each other's links as duplicates.
+func (t *Table) recordLinkRelease(l *Link) {
+	if !t.Boot.IsConfirmed() && len(t.Gossip) == 0 && l.Purpose.IsGossip() && (l.IsEstablished || (l.IsAccepted && l.handleDialResult != nil)) {
+		peer := messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerConnecting}
+		t.released = failedPeer{peer, t.Environment.Now() + redialGrace + 2*t.longestRoundTrip}
+	}
+}
 
 // recordLinkFailure runs when l has failed with cause. reply is the peer's hello, if that was the reason.
 func (t *Table) recordLinkFailure(l *Link, reply *Hello, cause error) {

@@ -89,7 +89,7 @@ func (t *Table) ListAll() []*Link {
 // DialLink connects to endpoint, where it expects node, or any host if node is 0.
 func (t *Table) DialLink(endpoint string, node hostid.Node, reason Purpose, handleResult func(*Hello, error)) *Link {
 	t.CountEvent("overlay.dials")
-	id := t.Transport.Dial(endpoint, t.selectDialTimeout(endpoint))
+	id := t.Transport.Dial(endpoint, t.selectDialTimeout(endpoint, t.Boot.IsUnverified && len(t.Gossip) == 0))
 	dialed := &Link{ID: id, dialID: id, Purpose: reason, endpoint: endpoint, Peer: messaging.Peer{Node: node}}
 	dialed.handleDialResult = func(reply *Hello, err error) {
 		t.recordDialTimeout(dialed)
@@ -310,6 +310,9 @@ func (t *Table) removeLink(l *Link, cause error) {
 		t.Direct = Filter(t.Direct, isOther)
 	case l.Purpose == PurposeStanding:
 		t.Standing = Filter(t.Standing, isOther)
+	}
+	if cause == nil {
+		t.recordLinkRelease(l)
 	}
 	t.events.HandleLinkRemoved(l, wasNeighbor, cause)
 	if cause != nil {
