@@ -188,8 +188,9 @@ inline answer_as_member() {
     record_answer();
     WHEN(epochs[newest].gaps != 0 && IS_ENFORCED(report_ring_in_gap)) merge_ring(checkpoint, SELF.ring) END_WHEN;
     WHEN(epochs[newest].gaps != 0 && SELF.is_export_pending && IS_ENFORCED(report_exports_in_gap))
-      merge_ring(reported_exports, SELF.exported)
+      report_export(self)
     END_WHEN;
+    WHEN(IS_WITHHOLDING && SELF.is_export_pending) ADD(pending_authors, self) END_WHEN;
     for (address : 0 .. LAST_ADDRESS) {
       WHEN(CONTAINS(SELF.answered_addresses, address)) RAISE(checkpoint[address], SELF.ring[address]) END_WHEN
     }
@@ -211,6 +212,12 @@ proctype member(byte self) {
   :: d_step { IS_RUNNING && CONTAINS(SELF.admission_epochs, SELF.epoch) && !IS_SELF_ELIGIBLE -> complete_admission() }
   :: d_step { SELF.is_export_pending -> complete_export() }
   :: d_step { SELF.is_export_pending && !IS_ENFORCED(never_cancel_export) -> SELF.is_export_pending = false }
+  :: d_step { /* Its answers and its stored export stay in flight. */
+       IS_ENABLED(FORGETTING) && SELF.is_export_pending ->
+       report_event(export_forgotten);
+       SELF.is_export_pending = false;
+       reconcile_ring()
+     }
   :: d_step { IS_RUNNING && IS_POLLING && !CONTAINS(answered_members, self) -> answer_as_member() }
   :: d_step { /* An answer is lost, or goes to a ballot that is not decided. With three members that doubles the search. */
        MEMBER_COUNT < 3 && IS_RUNNING && IS_POLLING && SELF.epoch == newest && !CONTAINS(answered_members, self) -> record_answer()

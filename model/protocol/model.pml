@@ -53,6 +53,8 @@
 #define JOINER 16 /* The last member is not a founder. */
 #define LOCAL_EXPORTS 32 /* A member exports to another member, which need not be eligible. */
 #define RESTORE 64 /* Voter 0 boots once from an old disk. */
+#define WITHHOLDING 128 /* Cluster version 6: a round publishes only the exports of fenced authors. */
+#define FORGETTING 256 /* An author boots from a disk that lacks its pending export, and is confirmed. */
 #define IS_ENABLED(feature) (((FEATURES) & (feature)) != 0)
 
 #include "../check.pml"

@@ -10,7 +10,7 @@ mtype = {
 /* Events whose reachability shows that a configuration exercises the protocol. */
 mtype = {
   grant_adopted, grant_pooled, ranges_coalesced, generation_raised, generation_capped,
-  export_completed, export_decided, export_adopted,
+  export_completed, export_decided, export_withheld, export_forgotten, export_adopted,
   joiner_admitted, joiner_abandoned, member_readmitted,
   retirement_blocked, takeover_adopted, pool_taken_over, value_reproposed, decided_with_half, gap_closed, taken_over_in_gap,
   joiner_retired_in_gap, taken_over_under_seal
@@ -69,6 +69,8 @@ mtype = {
   generation_above_checkpoint, /* the checkpoint's, */
   generation_above_exports,    /* and that of each reported export. */
   apply_exports,               /* Takeovers are computed after the reported exports are applied. */
+  withhold_exports,            /* A round publishes no export of an unfenced author. */
+  inherit_withheld_exports,    /* Later epochs keep it while its author is silent. */
   publish_after_decision,      /* A proposal's records enter no ring before it is decided. */
   store_checkpoint,            /* A voter stores the checkpoint before it accepts. */
   repropose_with_checkpoint    /* An accepted value is returned with its checkpoint. */

@@ -98,6 +98,22 @@ inline retire_members() {
   NEXT.fenced_members = NEXT.fenced_members & retained
 }
 
+/* An export whose author has answered without listing it is in the checkpoint, is reported again, or was forgotten. */
+inline withhold_unfenced_exports() {
+  WHEN(IS_ENFORCED(inherit_withheld_exports)) reported_authors = reported_authors | withheld_authors END_WHEN;
+  withheld_authors = 0;
+  for (host_index : 0 .. MEMBER_COUNT - 1) {
+    WHEN(CONTAINS(reported_authors & (~answered_members | pending_authors), host_index))
+      if
+      :: HAS_ENDED(host_index, newest) -> merge_ring(reported_exports, hosts[host_index].exported)
+      :: else -> report_event(export_withheld); ADD(withheld_authors, host_index)
+      fi
+    END_WHEN
+  }
+  reported_authors = 0;
+  pending_authors = 0
+}
+
 inline compute_generation() {
   NEXT.generation = (IS_ENFORCED(generation_above_epoch) -> epochs[newest].generation : 0);
   for (address : 0 .. LAST_ADDRESS) {
@@ -243,7 +259,7 @@ proctype coordinator() {
        extend_checkpoint(0);
        WHEN(ADDRESS_COUNT > 1) extend_checkpoint(LAST_ADDRESS) END_WHEN;
        skip;
-       d_step { compute_gaps(); compute_table(); retire_members(); compute_generation() };
+       d_step { compute_gaps(); compute_table(); retire_members(); withhold_unfenced_exports(); compute_generation() };
        WHEN(!IS_ENFORCED(publish_after_decision))
          /* A competing proposal from the same answers, which loses. */
          select_new_owner();

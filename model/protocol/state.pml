@@ -82,6 +82,7 @@ byte write_count;
 /* The number and intervals of the newest decided epoch. */
 byte newest;
 Row rows[MEMBER_COUNT];
+byte withheld_authors; /* The members whose exports it withholds. */
 
 /* The epochs from SEAL_EPOCH up to this one seal address 0. */
 byte last_sealed_epoch;
@@ -93,6 +94,7 @@ byte answered_members;
 byte answered_voters;
 byte reported_admissions[MEMBER_COUNT];
 short reported_exports[ADDRESS_COUNT];
+byte reported_authors, pending_authors; /* With WITHHOLDING: the members whose exports are reported, or listed in their answers. */
 short checkpoint[ADDRESS_COUNT];
 
 /* The restore of voter 0. Its earlier acknowledgements stay in flight, so its writes are marked and not erased. */
@@ -143,6 +145,10 @@ inline publish_record(at, new_record) {
   od;
   skip
 }
+
+#define IS_WITHHOLDING (IS_ENABLED(WITHHOLDING) && IS_ENFORCED(withhold_exports))
+#define report_export(author) \
+  if :: IS_WITHHOLDING -> ADD(reported_authors, author) :: else -> merge_ring(reported_exports, hosts[author].exported) fi
 
 /* Promela cannot pass an array field to an inline, so these two are macros. */
 #define merge_ring(destination, source) \

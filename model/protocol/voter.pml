@@ -34,7 +34,7 @@ inline answer_as_voter() {
       RAISE(reported_admissions[host_index], VOTER.admission_epoch[host_index])
     END_WHEN;
     WHEN(IS_REPORTED(VOTER.export_epoch[host_index]) && !IS_LOST(lost_exports, host_index))
-      merge_ring(reported_exports, hosts[host_index].exported)
+      report_export(host_index)
     END_WHEN
   }
   merge_ring(checkpoint, VOTER.ring)

@@ -73,6 +73,8 @@ type PollResult struct {
 	// Admissions and Exports are the reported quorum writes.
 	Admissions []Admission
 	Exports    ring.Records
+	// WithheldExports are the other exports that are not known to have ended, reported or inherited from the polled epoch.
+	WithheldExports []WithheldExport
 	// HasOmittedExport means that a voter holds an export that neither Exports nor Checkpoint has.
 	// It expires after a follow-up round.
 	HasOmittedExport bool

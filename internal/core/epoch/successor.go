@@ -18,6 +18,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.recordBoots(e, poll)
 	next.recordClosures(e, poll)
 	next.recordUnowned(poll)
+	next.recordWithheldExports(poll)
 	next.Records = next.computeRecords(e, poll)
 	next.addPlan(poll)
 	next.recordHookAnswers(e, poll)

@@ -54,6 +54,8 @@ const (
 	FeatureMatchmakerHierarchy = Feature(Version5)
 	// FeatureWaves logs waves and their checkpoints, and ends version vectors. Daemons that support it exchange waves at any cluster version.
 	FeatureWaves = Feature(Version5)
+	// FeatureWithheldExports makes the epochs keep an export until its author is fenced, instead of publishing it.
+	FeatureWithheldExports = Feature(Version6)
 	// FeaturePresenceChecks asks the fleet for its links to a silent host before a timeout counts.
 	FeaturePresenceChecks = Feature(Version6)
 	// FeaturePinnedRecords marks pinned addresses in the ring, so that their pins follow every transfer and takeover.

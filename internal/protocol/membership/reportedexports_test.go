@@ -24,14 +24,17 @@ func TestRoundOmitsOnlyAnExportThatItsAuthorHasDenied(t *testing.T) {
 		"no token":         {reply: answer{Host: introduction{ID: peerID}, HasExportTokens: true}, isOmitted: true},
 		"completed export": {reply: answer{Host: introduction{ID: peerID}, HasExportTokens: true}, isInCheckpoint: true},
 	} {
-		reported, result := reportedExports{pendingTokens: map[hostid.ID][]uint64{}}, epoch.PollResult{Checkpoint: ring.New(256)}
-		if test.isInCheckpoint {
-			result.Checkpoint.Merge(write.Exports...)
+		for _, mayWithhold := range []bool{false, true} {
+			reported, result := reportedExports{pendingTokens: map[hostid.ID][]uint64{}}, epoch.PollResult{Checkpoint: ring.New(256)}
+			if test.isInCheckpoint {
+				result.Checkpoint.Merge(write.Exports...)
+			}
+			reported.recordAnswer(&answer{Writes: []storedWrite{{Write: write}, {Write: quorumWrite{Admission: &epoch.Member{}}}}})
+			reported.recordAnswer(&test.reply)
+			reported.addToPoll(&epoch.Epoch{Domain: peerID.Domain}, &result, mayWithhold)
+			require.Equal(t, test.isDecided && !mayWithhold, len(result.Exports) > 0, name)
+			require.Equal(t, test.isDecided && mayWithhold, len(result.WithheldExports) > 0, name)
+			require.Equal(t, test.isOmitted, result.HasOmittedExport, name)
 		}
-		reported.recordAnswer(&answer{Writes: []storedWrite{{Write: write}, {Write: quorumWrite{Admission: &epoch.Member{}}}}})
-		reported.recordAnswer(&test.reply)
-		reported.addToPoll(&result)
-		require.Equal(t, test.isDecided, len(result.Exports) > 0, name)
-		require.Equal(t, test.isOmitted, result.HasOmittedExport, name)
 	}
 }

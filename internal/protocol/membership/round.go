@@ -269,7 +269,7 @@ func (r *round) sendProposal() {
 	value := r.proposer.SelectValue(func() []byte {
 		r.dropEvidenceAgainstRunningHosts()
 		r.coordinator.scheduler.completeResult(&r.result)
-		r.exports.addToPoll(&r.result)
+		r.exports.addToPoll(r.polled, &r.result, r.coordinator.mayWithholdExports())
 		r.coordinator.addPlanToPoll(&r.result)
 		return codec.Encode(r.polled.ComputeDelta(r.polled.ComputeNext(&r.result)))
 	})

@@ -100,6 +100,10 @@ func (s *staleDetector) detectStaleTable(newest *epoch.Epoch) bool {
 		s.identity.markStale(fmt.Sprintf("epoch %d shows a leave of node %s that the log lacks", newest.Number, s.self.Node))
 		return true
 	}
+	if s.exports.hasForgottenExport(newest) {
+		s.identity.markStale(fmt.Sprintf("epoch %d shows an export of %s that the log lacks", newest.Number, s.identity.ID))
+		return true
+	}
 	for _, member := range newest.ListNodeMembers(s.self.Node) {
 		if action := s.findUnloggedAction(newest, member); action != "" {
 			s.identity.markStale(fmt.Sprintf("epoch %d shows %s of %s that the log lacks", newest.Number, action, member.ID))

@@ -125,7 +125,12 @@ func TestAnswerInAGapBringsPendingExports(t *testing.T) {
 		d.shouldDrop = func(message *simulator.Message) bool { return message.Kind == messaging.KindWriteRequest }
 		d.True(d.transferSpan(members[0], d.b[0], span))
 		d.reclaimHost(members[0], members[1])
-		d.True(hasAdopted(d.b[0], span))
+		withheld := getEpoch(members[0], members[0].ID()).ListWithheldExports()
+		d.Len(withheld, 1)
+		d.Equal(span, withheld[0].Records[0].Span)
+		// No voter has stored the export, so only the answer can have brought it to the takeover.
+		d.reclaimHost(members[2], members[0])
+		d.waitUntil("the export arrives", func() bool { return hasAdopted(d.b[0], span) })
 	})
 }
 
