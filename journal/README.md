@@ -57,6 +57,8 @@ Each file records one design decision: the problem, the options with their figur
 - [How quorum writes reach the voters](quorum-writes.md)
 - [Confirming a boot: why there is no boot round](boot-round.md)
 - [Confirming a boot on evidence instead of a timer](late-waves.md)
+- [A proof of life outweighs a boot's timeouts](proof-of-life-at-boot.md)
+- [Rounds withhold exports](withheld-exports.md)
 - [New hosts without an operator](joiners.md)
 - [Evidence belongs to an identity](evidence-identity.md)
 - [Evidence that names a live host](mistaken-evidence.md)

@@ -62,4 +62,4 @@ A witness now says whether its ring is busy, and the host then waits for an upti
 
 - One poll after the boot, in which each host reports the donor's count. It helps only in small sites, whose gossip is fast anyway.
 - A keeper acknowledges the count before the grant leaves. That needs no timer, and costs a constant. But it adds a round trip to every refill, across a thin link for a site of one host.
-- A round publishes the stored export of a silent author only once that author is fenced. That would end K32 without counts, but changes step 3 of the [safety argument](../docs/internals/safety.md).
+- A round publishes the stored export of a silent author only once that author is fenced. That would end K32 without counts, but changes step 3 of the [safety argument](../docs/internals/safety.md). It was [built later](withheld-exports.md).

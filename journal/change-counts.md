@@ -40,3 +40,5 @@ No start was refused. In `mass-failure`, 886, 501 and 474 starts waited before, 
 - A voter tells only its neighbors of a stored export's count, which widens what remains of [K32](bugs/k32-forgotten-export.md).
 
 **Next.** The poll of a domain with borrowed voters floods the fleet, so these rounds do too. A host also keeps the counts of former neighbors for as long as they are members.
+
+Floods have since returned for the counts that no round records in time: see [N41](bugs/n41-snapshot-forgets-allocations.md#the-narrow-window-again).

@@ -43,3 +43,5 @@ No start was refused. The guess that this preset would show a large cost was wro
 The timers stay, and N462 is a known issue. A longer wait would refuse more starts after ordinary boots, and is still only a timer.
 
 Acknowledgements with a timeout would narrow the window: a duplicate would then need keepers that are silent or replaced, and not merely a power loss between two frames. That adds a timer and deletes none, and puts a second fsync into every refill. It needs a measurement on real daemons first.
+
+N462 was later fixed without a proof of the image's age: the host [avoids the addresses in doubt](bugs/n462-image-confirmed-while-waves-are-late.md).

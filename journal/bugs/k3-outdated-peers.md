@@ -21,3 +21,17 @@ A model that acted as a tester then found that this blocked a whole site. Its ho
 **Test.** `TestOutdatedMinorityDoesNotConfirmAnOldImage`, `TestSiteRecoversFromAPowerFailureOnceMostVotersReturn`, `TestMinorityThatRebootsQuicklyServesAndNeedsOnlyOneConfirmation`. `TestRebootedHostsConfirmEachOther` required this bug, and now runs at cluster version 3. The campaign's operator now runs `confirm-state` also if a quorum is lost and no running member is confirmed; 3 of the 1,500 fixed seeds need that. The remainders are expected failures in `verification/undetectable_test.go`.
 
 **Cost.** Hosts that all have rebooted, and reach neither a confirmed host nor most voters of their site, stay unconfirmed. After a short downtime they serve only their own space, and after a long one nothing. If those voters are destroyed, one host needs `confirm-state` before `recover`. An unconfirmed host asks its unconfirmed neighbors every 0.4 s.
+
+## A running host that has been cut off
+
+A model's audit of the limits judged the third row fixable, at the cost of [K18](k18-rebooted-host-refuses.md).
+
+**Fix.** After a long downtime, confirmed witnesses count only together with the answers of a majority: of the voters of the host's site or of a witness's site, or of up to 42 members from all parts of its site's table. The host asks them itself (`verification/quorum.go`).
+
+**Rejected.** A witness could report that it has no quorum. But an idle host of a large site dials few voters, and a newer epoch from the image ends its record of failed polls, so it often does not know.
+
+**What remains.** The first two rows, and a running majority that has been cut off since the image, such as a whole other site. That equals a reboot after the loss of the host's own site.
+
+**Test.** `TestImageBesideARunningOutdatedHostAllocatesNoDuplicate`, formerly an expected failure, and the model's rule `distrust_running_witness`.
+
+**Cost.** A boot after a long downtime takes up to 21 more dials and 1.6 ms more (simulated, 60 hosts), and 0.4 s more if its site's voters are silent. The dials of a power failure are unchanged. Beside only a minority, as among the last survivors of the only site, such a host needs `confirm-state`, and `recover` waits for that. `TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator` required the opposite, and was replaced. The campaign's operator runs the command too: 4 of 6,000 schedules needed it.

@@ -21,3 +21,7 @@ The campaign found that case in 2 of 30,000 schedules at commit 39cc9c3, seeds 3
 ## Cluster version 5
 
 Clusters below version 4 no longer run. From version 5 the voter passes the count only to its neighbors, and the round after the donor's suspension [records it](../change-counts.md). So one more case remains: no neighbor of the donor received the count, the image is confirmed before that round by hosts that are neither such voters nor their neighbors, and it then misses the next round. [Boot round](../boot-round.md) names a rule that may end every case.
+
+## Cluster version 6
+
+Rounds [withhold the exports of unfenced authors](../withheld-exports.md), which needs no count and no timer. That entry has the cost and the limits. Tests: `TestRoundPublishesNoExportThatAConfirmedImageLacks`, `TestWithheldExportEndsWithItsAuthorsReturnOrReclaim`, `TestWithheldExportProvesAnImageStale`, and the model `withheld-forgotten`. `TestAnswerInAGapBringsPendingExports` required that a round publishes the export. It now requires that the epoch has it, and that the author's takeover publishes it.

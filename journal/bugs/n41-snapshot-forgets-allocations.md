@@ -29,3 +29,21 @@
 ## Cluster version 5
 
 The relays to the fleet are gone: see [change counts](../change-counts.md) for their replacement, and for the windows that have changed.
+
+## The narrow window again
+
+A model's audit found that b3624755 had traded safety for frames. If a host's keepers failed with it, an image hid a minute of allocations instead of 0.1 s per member, and any number without a quorum.
+
+**Fix.** A host floods its count 0.1 s per member after a change, as at version 4, unless a round has recorded it by then. A keeper floods the count of a former neighbor that has missed a poll without a quorum. A fleet of over 600 hosts with a quorum runs its rounds about as often, so it rarely floods. A new link still exchanges no table, so a host that was away during a flood learns only from the next round or flood.
+
+**Failed attempt.** A keeper first flooded whenever no round followed the end of a link. Most links end while both hosts run: after a founding of 150 hosts, every count crossed the fleet.
+
+**Test.** `TestImageIsStaleAlthoughItsNeighborsAreRestoredWithIt`, `TestEveryHostLearnsTheCountOfAFailedHostWithoutAQuorum`, and the model's rules `flood_own_count` and `flood_lost_count`. `TestCostOfChangeCountsDoesNotGrowWithTheFleet` required three frames for each change and no others. It now allows the floods, with a limit that does not depend on the fleet's size.
+
+**Cost.** Simulated with `tools/simulate-space`, per host and second. No start was refused.
+
+| Preset | Hosts | Seeds | Frames before | After | Bytes before | After |
+|---|---|---|---|---|---|---|
+| `fleet-split -fill 0.3` | 225 | 3 | 6.3 to 6.9 | 8.9 to 9.3 | 506 to 539 | 1,110 to 1,195 |
+| The same | 900 | 1 | 5.7 | 6.2 | 451 | 492 |
+| `mass-failure` | 225 | 3 | 13.8 to 14.1 | 16.5 to 17.3 | 2,180 to 2,663 | 2,839 to 3,434 |

@@ -1,6 +1,6 @@
-# N462: a restored image is confirmed while waves are late (open)
+# N462: a restored image is confirmed while waves are late
 
-**Found by.** A model that read the [histories of 16,000 daemons](../record-spread-at-16000-hosts.md#the-wait-after-a-fast-boot), in which records took up to 13 s. It was then reproduced in the simulator. No real run has shown it. It is what remains of [N393](n393-restore-outruns-gossip.md).
+**Found by.** A model that read the [histories of 16,000 daemons](../record-spread-at-16000-hosts.md#the-wait-after-a-fast-boot), in which records took up to 13 s. It was then reproduced in the simulator. A model that acted as a tester later showed it on six real daemons. It is what remains of [N393](n393-restore-outruns-gossip.md).
 
 **Symptom.** `a-5` grants an address to `a-39`, and loses power. An image from just before the grant boots, is confirmed, and allocates that address too. No link is cut, and no other host fails.
 
@@ -20,6 +20,16 @@ Simulated, with 40 hosts and no downtime. Each host takes the given time for a p
 | 15 s, since 13 s before the grant | Dropped | 17 | 1 s |
 | 3 s or 15 s | Delivered | 0 | |
 
-**Why it is open.** Each rule that ends it makes a donor or a rebooted host wait for hosts that may be dead. See [the options](../late-waves.md).
+**Failed attempts.** Each rule that proves the image current makes a donor or a rebooted host wait for hosts that may be dead. See [the options](../late-waves.md).
 
-**Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate` is expected to fail. `TestCountOfATransferExposesAnImageWhileWavesAreLate` is its control.
+**Fix.** The host need not know whether it is current, if it avoids the addresses in doubt. If its machine has been up for under 30 s, a witness has been running for longer, and no round has noticed the downtime, it [defers](../../docs/internals/identity.md#deferred-addresses) the addresses on its disk unless every member of its domain has answered. Its first starts wait for a grant. That does not depend on the witnesses' report of a busy ring, so a stalled witness no longer removes the protection. A host also [waits for a linked peer that is late](../proof-of-life-at-boot.md).
+
+The first version let the host coalesce a new grant with its deferred addresses. That record superseded the forgotten grant, and so the proof that the disk was stale. Coalescing now skips deferred addresses.
+
+**Rejected.** Counting every witness without a recent wave as busy: an idle fleet has no waves, so each fast boot would refuse starts for 5 s, and later records would still be missed. Deferring after every boot: most containers would lose their former addresses.
+
+**What remains.** The host uses a deferred address for a static request, or if no peer has another. The deferral for a member that answers rounds ends after 30 s, the time in which the fleet promises to converge: with 15 s per hop, one seed of eight moved the address after that. The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The others could end if the deferral waited for the ring of a voter of a later round, which was not built.
+
+**Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is the expected failure of the remainder. No model has the deferral.
+
+**Cost.** After such a boot the first start waits for one grant, 1 ms in the simulator. For about 30 s, containers get other addresses than before their DEL, and up to 192 addresses move to the host.
