@@ -28,7 +28,7 @@ The first version let the host coalesce a new grant with its deferred addresses.
 
 **Rejected.** Counting every witness without a recent wave as busy: an idle fleet has no waves, so each fast boot would refuse starts for 5 s, and later records would still be missed. Deferring after every boot: most containers would lose their former addresses.
 
-**What remains.** The host uses a deferred address for a static request, or if no peer has another. The deferral for a member that answers rounds ends after 30 s, the time in which the fleet promises to converge: with 15 s per hop, one seed of eight moved the address after that. The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The others could end if the deferral waited for the ring of a voter of a later round, which was not built.
+**What remains.** The host uses a deferred address for a static request, or if no peer has another. The deferral for a member that answers rounds ends after 30 s, the time in which the fleet promises to converge: with 15 s per hop, one seed of eight moved the address after that (N596). The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The others could end if the deferral waited for the ring of a voter of a later round, which was not built.
 
 **Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is the expected failure of the remainder. No model has the deferral.
 
