@@ -29,7 +29,7 @@ type Foreign struct {
 	Unmasqueraded []netip.Prefix
 }
 
-// buildChains returns the table for blocks. Only a connection's first packet traverses it.
+// buildChains returns the table for blocks. Only a connection's first packet traverses its NAT chains.
 func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded, unmasqueraded addressSet, hasOutputKind bool) []*chain {
 	// The first translation of a connection is final. So "egress" runs after the
 	// operator's own rules, and "internal" before the rules of the standard
@@ -76,10 +76,31 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded, unmasquer
 		translate.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
 	}
 	translate.addRule(nil, masquerade)
+	chains = append(chains, f.buildInvalidChains(blocks, unrouted, excluded, unmasqueraded)...)
 	if len(blocks) == 1 {
 		return chains
 	}
 	return append(chains, keepSource, internal)
+}
+
+// buildInvalidChains drops a packet that would be masqueraded, but that NAT skips because it belongs to no connection.
+func (f family) buildInvalidChains(blocks []netip.Prefix, unrouted, excluded, unmasqueraded addressSet) []*chain {
+	source, destination := &chain{name: "check_invalid_source"}, &chain{name: "check_invalid_destination"}
+	for _, set := range []addressSet{unrouted, excluded, unmasqueraded} {
+		f.addSetRule(source, f.sourceOffset, set, returnVerdict)
+	}
+	f.addSetRule(destination, f.destinationOffset, excluded, dropVerdict)
+	for _, block := range blocks {
+		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), newGoto(destination))
+	}
+	for _, prefix := range slices.Concat(blocks, f.multicast) {
+		destination.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
+	}
+	destination.addRule(nil, dropVerdict)
+	forward := newFilterChain("drop_invalid", nftables.ChainHookForward, nftables.ChainPriorityFilter)
+	loadState := &expr.Ct{Key: expr.CtKeySTATE, Register: 1}
+	forward.addRule(compareMasked(loadState, encodeWord(expr.CtStateBitINVALID), expr.CmpOpNeq, encodeWord(0)), newGoto(source))
+	return []*chain{destination, source, forward}
 }
 
 // buildNextHopChain applies action to a packet whose destination and next hop are different members of set.

@@ -53,8 +53,17 @@ func (f family) buildRelayChains(tunnel Tunnel) []*chain {
 	relay.addRule(f.compareTimeToLive(expr.CmpOpLt, thirdRelayTimeToLive), dropVerdict)
 
 	toPeer := &chain{name: "check_input_interface"}
-	for _, name := range tunnel.listPeerInterfaces() {
-		toPeer.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(relay))
+	// A packet that this host has translated, or that comes from outside the cluster, begins its path here.
+	toPeer.addRule(matchStatus(destinationNATStatus, true), returnVerdict)
+	toPeer.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), newGoto(relay))
+	fromUplink := &chain{name: "check_relay_source"}
+	fromUplink.addRule(f.compareTimeToLive(expr.CmpOpLt, firstRelayTimeToLive), newGoto(relay))
+	fromUplink.addRule(f.matchMember(true), newGoto(relay))
+	for _, block := range f.selectPrefixes(tunnel.Blocks) {
+		fromUplink.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), newGoto(relay))
+	}
+	for _, name := range tunnel.Uplinks {
+		toPeer.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(fromUplink))
 	}
 	forward := newFilterChain("limit_relays", nftables.ChainHookForward, nftables.ChainPriorityMangle)
 	forward.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, tunnel.InterfaceName), newGoto(toPeer))
@@ -72,7 +81,7 @@ func (f family) buildRelayChains(tunnel Tunnel) []*chain {
 			}
 		}
 	}
-	return []*chain{relay, toPeer, forward}
+	return []*chain{relay, fromUplink, toPeer, forward}
 }
 
 // addReturnRules drops a local container's packet that a relay has returned, unless it is for a local container.

@@ -28,7 +28,7 @@ type Tunnel struct {
 	Masquerades bool
 	// Unmasqueraded holds the sources for which Masquerades is false.
 	Unmasqueraded []netip.Prefix
-	// Uplinks lead to other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
+	// Uplinks lead to or from other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
 	// RoutesDirectly means that a route to a peer can have a gateway: a member's address, or one of NextHopPrefix.
 	RoutesDirectly bool
@@ -134,6 +134,8 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	}
 	sender := &chain{name: "check_sender"}
 	sender.addRule(f.matchMember(false), dropVerdict)
+	// A member's packets are untracked. A translated one was sent to another port, which the sender's host does not guard.
+	sender.addRule(matchStatus(sourceNATStatus|destinationNATStatus, true), dropVerdict)
 	for _, name := range tunnel.Uplinks {
 		sender.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), returnVerdict)
 	}
@@ -167,6 +169,10 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	for _, block := range f.selectPrefixes(tunnel.Blocks) {
 		reversePath.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
 	}
+	isFromTunnel := compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName)
+	for _, prefix := range f.selectPrefixes(tunnel.listUnmasqueradedPrefixes()) {
+		reversePath.addRule(slices.Concat(isFromTunnel, f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix)), returnVerdict)
+	}
 	reversePath.addRule(slices.Concat(f.matchMember(false), hasNoReversePath), dropVerdict)
 	for _, name := range tunnel.RelaxedInterfaces {
 		admission.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), newGoto(reversePath))
@@ -178,7 +184,7 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 // source. Such a packet needs no tunnel, so it also reaches a member that has none. The result is a chain that the
 // rules jump to.
 func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
-	const originalDirection, replyDirection, destinationNATStatus = 0, 1, 1 << 5
+	const originalDirection, replyDirection = 0, 1
 	matchDirection := func(direction byte) []expr.Any {
 		return []expr.Any{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{direction}}}
 	}
@@ -188,8 +194,7 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: wordBytes, Mask: encodeWord(^mark), Xor: encodeWord(mark)},
 		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true},
 	}
-	hostRoute, loadStatus := &chain{name: "select_host_route"}, &expr.Ct{Key: expr.CtKeySTATUS, Register: 1}
-	isPublished := compareMasked(loadStatus, encodeWord(destinationNATStatus), expr.CmpOpNeq, encodeWord(0))
+	hostRoute, isPublished := &chain{name: "select_host_route"}, matchStatus(destinationNATStatus, true)
 	hostRoute.addRule(slices.Concat(matchDirection(replyDirection), isPublished), returnVerdict)
 	if tunnel.Masquerades {
 		for _, prefix := range f.selectPrefixes(tunnel.Unmasqueraded) {
@@ -266,8 +271,42 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	for _, block := range f.selectPrefixes(tunnel.Blocks) {
 		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
 	}
+	// The network can route an unmasqueraded container's replies through this host, which has not seen the request.
+	// Conntrack takes such a UDP datagram, or a TCP segment without SYN, for the start of a connection.
+	const tcpFlagsOffset, synFlag = 13, 2
+	loadFlags := &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: tcpFlagsOffset, Len: 1}
+	lacksSYN := slices.Concat(matchProtocol(unix.IPPROTO_TCP), compareMasked(loadFlags, []byte{synFlag}, expr.CmpOpEq, []byte{0}))
+	for _, prefix := range f.selectPrefixes(tunnel.listUnmasqueradedPrefixes()) {
+		isRouted := slices.Concat(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), matchStatus(destinationNATStatus, false))
+		source.addRule(slices.Concat(isRouted, matchProtocol(unix.IPPROTO_UDP)), returnVerdict)
+		source.addRule(slices.Concat(isRouted, lacksSYN), returnVerdict)
+	}
 	source.addRule(takeHostAddress)
 	return source
+}
+
+// listUnmasqueradedPrefixes returns the prefixes of the containers that keep their source outside the blocks.
+func (t Tunnel) listUnmasqueradedPrefixes() []netip.Prefix {
+	if t.Masquerades {
+		return t.Unmasqueraded
+	}
+	return t.Blocks
+}
+
+// These are IPS_SRC_NAT and IPS_DST_NAT.
+const sourceNATStatus, destinationNATStatus = 1 << 4, 1 << 5
+
+// matchStatus matches a tracked packet whose connection has one of bits, or none of them.
+func matchStatus(bits uint32, isSet bool) []expr.Any {
+	operator := expr.CmpOpEq
+	if isSet {
+		operator = expr.CmpOpNeq
+	}
+	return compareMasked(&expr.Ct{Key: expr.CtKeySTATUS, Register: 1}, encodeWord(bits), operator, encodeWord(0))
+}
+
+func matchProtocol(protocol byte) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{protocol}}}
 }
 
 // matchMember matches a packet whose source is a member's address, or one whose source is not.
@@ -285,11 +324,10 @@ func (f family) matchMemberAt(headerOffset uint32, isMember bool) []expr.Any {
 func matchUDPPort(port uint16) []expr.Any { return matchDestinationPort(unix.IPPROTO_UDP, port) }
 
 func matchDestinationPort(protocol byte, port uint16) []expr.Any {
-	return []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{protocol}},
+	return append(matchProtocol(protocol),
 		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 		&expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, port)},
-	}
+	)
 }
 
 // matchVXLANHeader compares the second word of the header, which has the VNI and a reserved byte (RFC 7348).

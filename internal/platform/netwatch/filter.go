@@ -83,6 +83,11 @@ func buildTunnelFilter(routeProtocol uint8, tunnel Tunnel) (filter []bpf.Instruc
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELRULE), acceptOnly(loadField(tableOffset), uint32(tunnel.Table))...),
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNEXTHOP), acceptOnly(loadField(nextHopProtocolOffset), uint32(routeProtocol))...),
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), runIfEqual(loadNetconfKind, encodeKind(reversePathAttribute), acceptMessage)...))
+		loadFirstWord := bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + addressOffset, Size: 4}
+		for _, word := range tunnel.AddressWords {
+			acceptAddress := runIfEqual(loadFirstWord, binary.BigEndian.Uint32(word[:]), acceptMessage)
+			filter = append(filter, runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELADDR), acceptAddress...)...)
+		}
 	}
 	for _, kind := range []uint16{unix.RTM_NEWRULE, unix.RTM_DELRULE, unix.RTM_NEWNEXTHOP, unix.RTM_DELNEXTHOP} {
 		filter = append(filter, runIfEqual(loadMessageKind, encodeKind(kind), dropMessage)...)

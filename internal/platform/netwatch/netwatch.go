@@ -25,6 +25,8 @@ const (
 	maxPrefixCount = 4096
 	// deviceIndexOffset is the offset of ifi_index in struct ifinfomsg.
 	deviceIndexOffset = 4
+	// addressOffset is the offset of IFA_ADDRESS, the first attribute, in the payload of a message about an address.
+	addressOffset = unix.SizeofIfAddrmsg + unix.SizeofRtAttr
 )
 
 // Changes describes what has happened since the previous TakeChanges.
@@ -45,7 +47,7 @@ type Changes struct {
 	HasNewIPv6Link bool
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
-	// HasTunnelChanged means that an interface of WatchTunnel has changed, or that one of its rules was deleted.
+	// HasTunnelChanged means that an interface of WatchTunnel has changed, or that one of its rules or addresses was deleted.
 	HasTunnelChanged bool
 	// DeletedNextHopIDs holds the deleted nexthop objects of the watched protocol. The kernel deletes their IPv4 routes without a message.
 	DeletedNextHopIDs []uint32
@@ -73,7 +75,7 @@ type Watcher struct {
 func Start(routeProtocol uint8, notify func()) (*Watcher, error) {
 	watcher := &Watcher{routeProtocol: routeProtocol, notify: notify}
 	err := watcher.subscribeToGroups(unix.NETLINK_ROUTE, watcher.buildFilter(), watcher.recordRouteMessages,
-		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK,
+		unix.RTNLGRP_IPV4_ROUTE, unix.RTNLGRP_IPV6_ROUTE, unix.RTNLGRP_IPV4_NETCONF, unix.RTNLGRP_IPV6_NETCONF, unix.RTNLGRP_IPV4_IFADDR, unix.RTNLGRP_IPV6_IFADDR, unix.RTNLGRP_LINK,
 		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_IPV6_RULE, unix.RTNLGRP_NEXTHOP)
 	if err != nil {
 		return nil, fmt.Errorf("watch the kernel's routes: %w", err)
@@ -115,6 +117,8 @@ func (w *Watcher) WatchHostRoutes(blocks []netip.Prefix) error {
 type Tunnel struct {
 	NamePrefix string
 	Table      uint8
+	// AddressWords holds the first 32 bits of the tunnel's addresses.
+	AddressWords [2][4]byte
 }
 
 // WatchTunnel enables Changes.HasTunnelChanged and Changes.DeletedNextHopIDs.
@@ -185,7 +189,11 @@ func (w *Watcher) recordRouteMessages(messages []netlink.Message) {
 		case unix.RTM_NEWNETCONF:
 			w.recordSetting(message.Data[netconfHeaderSize:])
 		case unix.RTM_DELADDR:
-			w.changes.HasLostNextHop = true
+			if slices.Contains(w.tunnel.AddressWords[:], [4]byte(message.Data[addressOffset:])) {
+				w.changes.HasTunnelChanged = true
+			} else {
+				w.changes.HasLostNextHop = true
+			}
 		case unix.RTM_DELRULE:
 			w.changes.HasTunnelChanged = true
 		case unix.RTM_DELNEXTHOP:

@@ -34,8 +34,8 @@ const (
 	HostRouteMark = 0x40
 	// minTunnelMTU is the MTU below which the kernel disables IPv6 on an interface.
 	minTunnelMTU = 1280
-	// sourceRulePriority precedes that of the main table.
-	sourceRulePriority = 8282
+	// sourceRulePriority precedes the rules of VPNs, such as Tailscale's from 5210, and that of the main table.
+	sourceRulePriority = 82
 )
 
 var (
@@ -46,6 +46,11 @@ var (
 	// tunnel.
 	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
 )
+
+// ListTunnelAddressWords returns the first 32 bits of each address that TunnelName can have.
+func ListTunnelAddressWords() [2][4]byte {
+	return [2][4]byte{tunnelAddress.As4(), [4]byte(hostAddressPrefix.Addr().AsSlice())}
+}
 
 // DeriveHostAddress returns the IPv6 address that the host at endpoint has in the tunnel.
 func DeriveHostAddress(endpoint netip.Addr) netip.Addr {
@@ -206,10 +211,17 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 		return rule
 	}
 	var present []netip.Prefix
+	var obsolete []*netlink.Rule
 	for _, rule := range installed {
 		if network := cmp.Or(rule.Src, rule.Dst); rule.Protocol == Protocol && network != nil {
 			prefix, _ := netipx.FromStdIPNet(network)
-			present = append(present, prefix)
+			if rule.Priority == sourceRulePriority && slices.Contains(sources, prefix) {
+				present = append(present, prefix)
+			} else {
+				installedRule := newRule(prefix)
+				installedRule.Priority = rule.Priority
+				obsolete = append(obsolete, installedRule)
+			}
 		}
 	}
 	for _, source := range sources {
@@ -217,10 +229,8 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 			err = errors.Join(err, t.handle.RuleAdd(newRule(source)))
 		}
 	}
-	for _, source := range present {
-		if !slices.Contains(sources, source) {
-			err = errors.Join(err, t.handle.RuleDel(newRule(source)))
-		}
+	for _, rule := range obsolete {
+		err = errors.Join(err, t.handle.RuleDel(rule))
 	}
 	if err != nil {
 		return fmt.Errorf("set the routing rules of table %d: %w", HostTable, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,6 +20,8 @@ type Interface struct {
 type Link struct {
 	Name string
 	MTU  int
+	// LacksLinkLayer means that the interface, like a layer-3 VPN's, ignores a route's gateway.
+	LacksLinkLayer bool
 }
 
 // DescribeLink fails if the interface deviceIndex is gone.
@@ -27,7 +30,24 @@ func (t *Table) DescribeLink(deviceIndex int) (Link, error) {
 	if err != nil {
 		return Link{}, err
 	}
-	return Link{link.Attrs().Name, link.Attrs().MTU}, nil
+	attributes := link.Attrs()
+	return Link{attributes.Name, attributes.MTU, attributes.EncapType != "ether" && attributes.EncapType != "infiniband"}, nil
+}
+
+// FindIngressInterface returns the name of the interface that has the local address, or "" if that
+// is the loopback interface or a bridge, on which containers' packets can arrive too.
+func (t *Table) FindIngressInterface(address netip.Addr) string {
+	if !address.IsValid() {
+		return ""
+	}
+	routes, _ := t.handle.RouteGetWithOptions(address.AsSlice(), &netlink.RouteGetOptions{FIBMatch: true}) // The address may be gone.
+	for _, route := range routes {
+		link, err := t.handle.LinkByIndex(route.LinkIndex)
+		if err == nil && route.Type == unix.RTN_LOCAL && link.Type() != "bridge" && link.Attrs().RawFlags&unix.IFF_LOOPBACK == 0 {
+			return link.Attrs().Name
+		}
+	}
+	return ""
 }
 
 // FindActiveBridge returns the bridge whose network contains prefix, as of the last Reload, if one of its ports is up.

@@ -77,7 +77,7 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 	go filtering.policies.runChecks(ctx, notify)
 	var tunnelWatchErr error
 	if config.HasTunnel() {
-		tunnelWatchErr = watcher.WatchTunnel(netwatch.Tunnel{NamePrefix: routetable.TunnelNamePrefix, Table: routetable.HostTable})
+		tunnelWatchErr = watcher.WatchTunnel(netwatch.Tunnel{AddressWords: routetable.ListTunnelAddressWords(), NamePrefix: routetable.TunnelNamePrefix, Table: routetable.HostTable})
 	}
 	watchContainerRoutes := sync.OnceValue(watcher.WatchContainerRoutes)
 	for {

@@ -37,6 +37,8 @@ type tunnel struct {
 	uplinks map[int]routetable.Link
 	// hostAddress is the local endpoint as peers know it. source is the same, or invalid if it is not a local address.
 	hostAddress, source netip.Addr
+	// ingressName is the interface that has source, or "". Members' packets can arrive there although none leaves there.
+	ingressName string
 	// deviceIndex is 0 while the tunnel is unusable.
 	deviceIndex int
 	// device and rules are what is installed.
@@ -85,6 +87,7 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	// The ownership can become known between two reloads.
 	if isReload || !t.hostAddress.IsValid() {
 		t.hostAddress, t.source = i.selectHostAddress(added)
+		t.ingressName = i.table.FindIngressInterface(t.source)
 	}
 	// The rules precede the interface, which would otherwise accept any sender.
 	if err := i.updateTunnelRules(added, removed, ownership.HasAllMembers, mayBeDamaged); err != nil {
@@ -217,6 +220,9 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
 		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)
 	}
+	if t.ingressName != "" && !slices.Contains(expected.Uplinks, t.ingressName) {
+		expected.Uplinks = append(expected.Uplinks, t.ingressName)
+	}
 	if !isComplete && !mayBeDamaged && len(added)+len(removed) == 0 && reflect.DeepEqual(expected, t.rules) {
 		return nil
 	}
@@ -300,7 +306,8 @@ func (i *installer) listContainerPrefixes() []netip.Prefix {
 
 // isEncapsulated reports whether the routes to a peer whose endpoint has path lead through the tunnel.
 func (i *installer) isEncapsulated(path routetable.Path) bool {
-	return i.tunnel.deviceIndex != 0 && (i.config.Mode == VXLAN || (i.config.Mode == Auto && path.DeviceIndex == 0))
+	sharesLink := path.DeviceIndex != 0 && !i.tunnel.uplinks[path.DeviceIndex].LacksLinkLayer
+	return i.tunnel.deviceIndex != 0 && (i.config.Mode == VXLAN || (i.config.Mode == Auto && !sharesLink))
 }
 
 func (i *installer) encapsulateRoute(route routetable.Route, endpoint netip.Addr) routetable.Route {

@@ -1,0 +1,123 @@
+package containers
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/knownbug"
+)
+
+// countPackets adds a counter of the arriving IPv4 packets that match. The result lists it.
+func countPackets(namespace netnstest.Namespace, match string) (listCounter func() string) {
+	namespace.Run("nft", "add table ip counting { chain arrived { type filter hook prerouting priority raw; "+match+" counter; }; }")
+	return func() string { return namespace.Run("nft", "list table ip counting") }
+}
+
+func TestTunnelAcceptsMembersOnTheInterfaceOfTheAdvertisedAddress(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "vxlan")
+		remote := hosts[2]
+		remote.namespace.Run("sh", "-ec", `echo 0 >/proc/sys/net/ipv4/conf/all/rp_filter
+			ip link add second up type veth peer name second netns 1; ip address add ${0}77/24 dev second`, ipv4Racks[0])
+		runCommand(t, "ip", "link", "set", "second", "up", "master", "rack0")
+		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.conf.all.rp_filter=0")
+		remote.restartWithFlags()
+		require.Contains(t, remote.describeRoute(hosts[0].address), "dev second")
+		requireContainerTraffic(t, hosts)
+	})
+}
+
+func TestRoutedReplyKeepsItsSourceAndTimeToLive(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto")
+		requireContainerTraffic(t, hosts)
+		gateway, remote, serverAddress := hosts[0], hosts[2], ipv4Racks[0]+"99"
+		runCommand(t, "nft", "flush chain inet router routed")
+		server := createMachine(t, "server", serverAddress)
+		server.Run("ip", "route", "add", fleetBlock, "via", gateway.address)
+		listCounter := countPackets(remote.container, "ip ttl < 10")
+		require.Equal(t, remote.containerAddresses[0], waitForExchange(t, remote.container, server, serverAddress))
+		assert.Contains(t, listCounter(), "packets 0 ")
+		require.Equal(t, serverAddress, waitForExchange(t, server, remote.container, remote.containerAddresses[0]))
+	})
+}
+
+func TestAutoModeTunnelsOverAnInterfaceWithoutALinkLayer(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto")
+		local, remote := hosts[0], hosts[2]
+		local.namespace.Run("sh", "-ec", "ip tuntap add vpn0 mode tun; ip link set vpn0 up; ip route add $0 dev vpn0", remote.address)
+		local.restartWithFlags()
+		require.Contains(t, local.describeRoute(remote.containerAddresses[0]), "dev ringlet0")
+	})
+}
+
+func TestTunnelCoexistsWithOtherProgramsRules(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")
+		requireContainerTraffic(t, hosts)
+		local, remote := hosts[0], hosts[2]
+
+		t.Log("a destination NAT to the VXLAN port admits no container's packet")
+		remote.namespace.Run("iptables", "-t", "nat", "-A", "PREROUTING", "-p", "udp", "--dport", "53", "-j", "REDIRECT", "--to-ports", "6790")
+		receiver := listenUDP(t, remote.container, remote.containerAddresses[0])
+		packet := buildVXLANPacket(82, netip.MustParseAddr(hosts[1].containerAddresses[0]), getDestination(receiver, remote.containerAddresses[0]))
+		_, err := listenUDP(t, local.container, remote.address).WriteToUDPAddrPort(packet, netip.MustParseAddrPort(remote.address+":53"))
+		require.NoError(t, err)
+		require.NoError(t, receiver.SetDeadline(time.Now().Add(time.Second)))
+		_, err = receiver.Read(packet)
+		assert.Error(t, err, "the packet was decapsulated")
+
+		t.Log("an invalid packet does not leave with the container's address")
+		otherAddress := ipv4Racks[0] + "99"
+		other := createMachine(t, "other", otherAddress)
+		listCounter := countPackets(other, "ip saddr "+fleetBlock)
+		runInNamespace(t, local.container, func() error {
+			socket, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_ICMP)
+			if err != nil {
+				return err
+			}
+			echoReply := []byte{0, 0, 0xff, 0xff, 0, 0, 0, 0}
+			return errors.Join(unix.Sendto(socket, echoReply, 0, &unix.SockaddrInet4{Addr: [4]byte(net.ParseIP(otherAddress).To4())}), unix.Close(socket))
+		})
+		waitForExchange(t, local.container, other, otherAddress)
+		assert.Contains(t, listCounter(), "packets 0 ")
+
+		t.Log("the tunnel's addresses return before the audit")
+		for _, family := range []string{"-4", "-6", "-4", "-6"} {
+			remote.namespace.Run("ip", family, "address", "flush", "dev", "ringlet0")
+			startTime := time.Now()
+			waitUntil(t, "the address returns", func() bool {
+				return strings.Contains(remote.namespace.Run("ip", family, "address", "show", "ringlet0"), "inet")
+			})
+			assert.Less(t, time.Since(startTime), 20*time.Second)
+		}
+
+		t.Log("a VPN's routing rule does not hide the routes to other hosts")
+		remote.namespace.Run("sh", "-ec", "ip route add $0 via ${1}1 table 52; ip rule add priority 5270 table 52", local.address, ipv4Racks[1])
+		waitForExchange(t, local.namespace, remote.container, remote.containerAddresses[0])
+	})
+}
+
+func TestConnectivityCheckCoversTrafficFromHosts(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")
+		requireContainerTraffic(t, hosts)
+		local, remote := hosts[0], hosts[2]
+		remote.namespace.Run("nft", "add table ip strict { chain arrived { type filter hook prerouting priority mangle; fib saddr . mark . iif oif missing drop; }; }")
+		var violation error
+		if _, code := local.runCheck("--connectivity"); code == 0 && exchangeDatagram(t, local.namespace, remote.container, remote.containerAddresses[0]) == "" {
+			violation = errors.New("the check passes although a host does not reach a container")
+		}
+		knownbug.ExpectFailure(t, "N552", violation, "the check passes")
+	})
+}
