@@ -81,10 +81,11 @@ func (p *Pair) Configure(addresses []netip.Addr, routes []Route) error {
 
 func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) error {
 	index := p.hostEnd.peerIndex
-	otherRoutes, err := p.listOtherRoutes()
+	otherRoutes, err := p.listMainRoutes()
 	if err != nil {
 		return err
 	}
+	takenPriorities := p.findTakenDestinations(otherRoutes)
 	requests := make([]rtnetlink.Request, 0, 10)
 	for _, address := range addresses {
 		requests = append(requests, newAddressRequest(index, address), newNeighborRequest(index, GetGateway(address), p.HostMAC))
@@ -98,7 +99,7 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 	}
 	for routeIndex := range routes {
 		route := &routes[routeIndex]
-		otherPriority, isTaken := otherRoutes[route.Destination]
+		otherPriority, isTaken := takenPriorities[route.Destination]
 		isConfigured := slices.ContainsFunc(routes[:routeIndex], func(earlier Route) bool {
 			return earlier.Destination.Masked() == route.Destination && earlier.isInMainTable()
 		})
@@ -115,8 +116,16 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 		return err
 	}
 	for _, address := range addresses {
-		if len(otherRoutes) > 0 || !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
-			if err := p.addSourceRule(index, address); err != nil {
+		takesRoute := slices.ContainsFunc(routes, func(route Route) bool {
+			return !route.IsSkipped && route.isInMainTable() && route.Destination.Addr().Is4() == address.Is4()
+		})
+		if takesRoute && len(takenPriorities) > 0 {
+			if err := p.addReplyRule(index, address, otherRoutes); err != nil {
+				return err
+			}
+		}
+		if len(takenPriorities) > 0 || !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
+			if err := p.addSourceRule(index, address, sourceTableBase+index); err != nil {
 				return err
 			}
 		}
@@ -126,28 +135,6 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 
 func (r *Route) isInMainTable() bool { return r.Table == 0 || r.Table == unix.RT_TABLE_MAIN }
 
-// listOtherRoutes returns the highest metric of each destination in the container's main table,
-// before the pair has a route. It omits link-local destinations, and the fallback routes of other pairs.
-func (p *Pair) listOtherRoutes() (map[netip.Prefix]uint32, error) {
-	priorities := map[netip.Prefix]uint32{}
-	visit := func(header, attributes rtnetlink.Attributes) {
-		family, length, table, kind := header[0], int(header[1]), header[4], header[7]
-		destination, priority := attributes.FindAddress(unix.RTA_DST), attributes.FindUint32(unix.RTA_PRIORITY)
-		if length == 0 && family == unix.AF_INET {
-			destination = netip.IPv4Unspecified()
-		} else if length == 0 {
-			destination = netip.IPv6Unspecified()
-		}
-		isFallback := priority == sourceTableBase+attributes.FindUint32(unix.RTA_OIF)
-		if table == unix.RT_TABLE_MAIN && kind == unix.RTN_UNICAST && !isFallback && !destination.IsLinkLocalUnicast() {
-			prefix := netip.PrefixFrom(destination, length)
-			priorities[prefix] = max(priorities[prefix], priority)
-		}
-	}
-	// A dump of all families would wait for the kernel's global lock.
-	return priorities, errors.Join(p.dumpFamily(unix.AF_INET, unix.RTM_GETROUTE, unix.SizeofRtMsg, visit), p.dumpFamily(unix.AF_INET6, unix.RTM_GETROUTE, unix.SizeofRtMsg, visit))
-}
-
 // isDefaultFor reports whether r is the container's preferred default route in the family of address.
 func (r *Route) isDefaultFor(address netip.Addr) bool {
 	return r.Destination.Bits() == 0 && r.Destination.Contains(address) && !r.IsSkipped && r.Priority == 0 && r.Table == 0
@@ -155,8 +142,8 @@ func (r *Route) isDefaultFor(address netip.Addr) bool {
 
 // addSourceRule sends the packets from address through the interface index. Replies would
 // otherwise follow another interface's default route, and fail a reverse path filter.
-func (p *Pair) addSourceRule(index uint32, address netip.Addr) error {
-	route := Route{Destination: netip.PrefixFrom(address, 0), Table: sourceTableBase + index}
+func (p *Pair) addSourceRule(index uint32, address netip.Addr, table uint32) error {
+	route := Route{Destination: netip.PrefixFrom(address, 0), Table: table}
 	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), route.Table).Add(unix.FRA_SRC, address.AsSlice())
 	requests := []rtnetlink.Request{route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule)}
 	return p.Namespace.Socket.Send(requests...)
@@ -164,9 +151,14 @@ func (p *Pair) addSourceRule(index uint32, address netip.Addr) error {
 
 func (p *Pair) deleteSourceRules(index uint32) error {
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		err := p.Namespace.Socket.Send(newRequest("delete the routing rule", unix.RTM_DELRULE, 0, newRuleHeader(family, 0, sourceTableBase+index)))
-		if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EAFNOSUPPORT) && !errors.Is(err, unix.EOPNOTSUPP) {
-			return err
+		// Only a pair with a source rule can have a reply rule.
+		for _, table := range []uint32{sourceTableBase + index, replyTableBase + index} {
+			err := p.Namespace.Socket.Send(newRequest("delete the routing rule", unix.RTM_DELRULE, 0, newRuleHeader(family, 0, table)))
+			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EAFNOSUPPORT) || errors.Is(err, unix.EOPNOTSUPP) {
+				break
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

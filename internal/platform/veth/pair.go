@@ -33,6 +33,8 @@ type Pair struct {
 	host      rtnetlink.Socket
 	// hostEnd is the host's end as the kernel created it. It is zero unless Create has succeeded.
 	hostEnd link
+	// wasPreferred is the result of RecordPreferredRoutes, by destination.
+	wasPreferred map[netip.Prefix]bool
 }
 
 func hashID(id string) uint64 {

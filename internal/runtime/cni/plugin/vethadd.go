@@ -180,6 +180,9 @@ func ensurePair(pair *veth.Pair, mtu uint32) error {
 	if err := pair.Create(mtu); !errors.Is(err, unix.EEXIST) {
 		return err
 	}
+	if err := pair.RecordPreferredRoutes(); err != nil {
+		return err
+	}
 	hasExisted, err := pair.Detach(nil)
 	if err == nil && !hasExisted {
 		_, err = pair.Delete()

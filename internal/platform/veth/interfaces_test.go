@@ -1,0 +1,46 @@
+package veth
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// attachInterface adds a pair whose address is 10.blockIndex.0.9, with a default route and one to its block.
+func (f fixture) attachInterface(name string, blockIndex byte) fixture {
+	pair, err := Open(name, f.container.Path, name)
+	require.NoError(f.t, err)
+	f.t.Cleanup(pair.Close)
+	f.Pair = pair
+	address := netip.AddrFrom4([4]byte{10, blockIndex, 0, 9})
+	f.attachPair([]netip.Addr{address},
+		Route{Destination: netip.MustParsePrefix("0.0.0.0/0"), IsOptional: true},
+		Route{Destination: netip.PrefixFrom(address, 16).Masked(), IsOptional: true})
+	return f
+}
+
+func (f fixture) checkRoute(query, expectedInterface string) error {
+	if route := f.runInContainer("ip route get " + query); !strings.Contains(route, "dev "+expectedInterface) {
+		return fmt.Errorf("the route does not use %s: %s", expectedInterface, route)
+	}
+	return nil
+}
+
+func TestFirstInterfaceRepliesToTheBlockOfTheSecond(t *testing.T) {
+	f := newFixture(t)
+	f.attachInterface("eth0", 1)
+	f.attachInterface("eth1", 2)
+	require.NoError(t, f.checkRoute("10.2.0.1 from 10.1.0.9", "eth0"))
+}
+
+func TestLaterInterfaceLeavesAnInheritedDefaultRoute(t *testing.T) {
+	f := newFixture(t)
+	first := f.attachInterface("eth0", 1)
+	f.attachInterface("eth1", 1)
+	first.detachPair()
+	f.attachInterface("eth2", 1)
+	require.NoError(t, f.checkRoute("198.51.100.1", "eth1"))
+}
