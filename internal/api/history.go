@@ -46,8 +46,9 @@ type History struct {
 	RecordedSince time.Time `json:"recorded_since,omitzero"`
 	// Gaps lists the times at which an unlisted container may have had the address.
 	Gaps []Interval `json:"gaps"`
-	// IsPartial means that a host could not read some of its history, or had too many matches.
-	IsPartial bool   `json:"partial"`
+	// IsPartial means that a host had too many matches.
+	IsPartial bool `json:"partial"`
+	// Unreached lists the hosts that did not answer, or could not read all their records.
 	Unreached []Host `json:"unreached_hosts"`
 }
 

@@ -95,9 +95,9 @@ func checkHistoryComplete(request api.HistoryRequest, history api.History) error
 	case history.IsComplete && !history.IsPartial:
 		return nil
 	case history.IsPartial:
-		return missingAnswersError{errors.New("the answer is partial, because a host has too many matches or cannot read its history")}
+		return missingAnswersError{errors.New("the answer is partial, because a host has too many matches")}
 	case len(history.Unreached) > 0:
-		return missingAnswersError{fmt.Errorf("the answer may be incomplete, because %s did not answer",
+		return missingAnswersError{fmt.Errorf("the answer may be incomplete, because %s did not answer in full",
 			formatQuantity(len(history.Unreached), "host"))}
 	case request.Address.IsValid():
 		return missingAnswersError{fmt.Errorf("the history of %s is incomplete", request.Address)}
@@ -136,7 +136,7 @@ func printHistory(text *printer, request api.HistoryRequest, history api.History
 	printSection(text, "Gaps, in which another container may have had the address", history.Gaps, func(gap api.Interval) {
 		text.printLinef("  %s to %s", formatHistoryTime(gap.Start), formatHistoryTime(gap.End))
 	})
-	printSection(text, "Hosts that did not answer", history.Unreached, func(host api.Host) {
+	printSection(text, "Hosts that did not answer, or cannot read their history", history.Unreached, func(host api.Host) {
 		text.printLinef("  %s (site %s)", host, host.Site)
 	})
 	switch {

@@ -83,10 +83,10 @@ type storeSearch struct {
 	yield   func()
 }
 
-// findMatches returns the matches of whole segments. If they exceed maxAnswerBytes, it keeps those
-// that are nearest to Filter.At, or else the newest, and reports that the result is partial.
-func (s *storeSearch) findMatches() (found []matches, isPartial bool) {
-	isPartial = s.store.Load() != nil
+// fillAnswer adds the matches of whole segments. If they exceed maxAnswerBytes, it keeps those
+// that are nearest to Filter.At, or else the newest, and reports that the answer is partial.
+func (s *storeSearch) fillAnswer(answer *searchAnswer) {
+	answer.HasReadError = s.store.Load() != nil
 	segments := s.store.List()
 	if s.filter.At != 0 {
 		earliestStart := s.filter.At - Time(MaxSegmentAge/time.Millisecond)
@@ -99,7 +99,7 @@ func (s *storeSearch) findMatches() (found []matches, isPartial bool) {
 		var err error
 		s.yield()
 		data, err = s.store.ReadAll(segment.ID, data)
-		isPartial = isPartial || err != nil
+		answer.HasReadError = answer.HasReadError || err != nil
 		result := s.searchSegment(data)
 		if len(result.Periods)+len(result.Diagnosed) == 0 {
 			continue
@@ -107,11 +107,11 @@ func (s *storeSearch) findMatches() (found []matches, isPartial bool) {
 		result.Segment, result.IsCurrent = segment.ID, segment.ID == s.current.ID && result.Size >= s.current.Size
 		byteCount += len(codec.Encode(result))
 		if byteCount > maxAnswerBytes {
-			return found, true
+			answer.IsPartial = true
+			return
 		}
-		found = append(found, result)
+		answer.Matches = append(answer.Matches, result)
 	}
-	return found, isPartial
 }
 
 func (s *storeSearch) searchSegment(data []byte) (result matches) {

@@ -54,6 +54,8 @@ type searchAnswer struct {
 	ID        uint64    `cbor:"1,keyasint"`
 	Matches   []matches `cbor:"2,keyasint,omitempty"`
 	IsPartial bool      `cbor:"3,keyasint,omitempty"`
+	// HasReadError means that Matches may lack any record, as if the host had not answered.
+	HasReadError bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Searcher asks all hosts for their matches, and answers such requests. It runs on the event loop.
@@ -90,6 +92,7 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 	}
 	slices.Sort(targets)
 	merged, isPartial := newMerger(now), false
+	var unreadable []hostid.Node
 	s.queries.Start(query.Query[searchAnswer]{
 		Targets: slices.Compact(targets), IsBroadcast: true, Timeout: slowSearchTimeout, SpreadsAnswers: true,
 		BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, &filter} },
@@ -97,7 +100,10 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 			Timeout: searchTimeout, HandleAnswer: func(hostid.Node, *searchAnswer) {},
 			BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, nil} },
 		},
-		HandleAnswer: func(_ hostid.Node, answer *searchAnswer) (bool, error) {
+		HandleAnswer: func(from hostid.Node, answer *searchAnswer) (bool, error) {
+			if answer.HasReadError {
+				unreadable = append(unreadable, from)
+			}
 			isPartial = isPartial || answer.IsPartial
 			for index := range answer.Matches {
 				if merged.entryCount >= maxEntryCount {
@@ -110,7 +116,7 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 		},
 		Done: func(result query.Result) {
 			unreached := []api.Host{}
-			for _, node := range result.Unanswered {
+			for _, node := range slices.Concat(result.Unanswered, unreadable) {
 				if id, isMember := members[node]; isMember {
 					unreached = append(unreached, view.DescribeHost(s.State, id))
 				}
@@ -157,7 +163,7 @@ func (s *Searcher) handleRequest(from hostid.Node, request *searchRequest) error
 		search := storeSearch{store: s.Store, filter: *request.Filter, cluster: s.State.Genesis().Cluster, yield: s.Yield}
 		s.queueRead(func() {
 			search.current = s.FlushEvents()
-			answer.Matches, answer.IsPartial = search.findMatches()
+			search.fillAnswer(answer)
 		}, sendAnswer)
 	})
 	return nil

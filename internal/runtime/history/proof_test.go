@@ -1,6 +1,7 @@
 package history
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -282,4 +283,21 @@ func TestStepKeepsThePastOfASettledClock(t *testing.T) {
 	f.getMachine(host).clockOffset = 0
 	f.requireHolders(host, staticOffset, at, "web")
 	f.requireHolders(host, staticOffset, f.passTime(15*time.Minute))
+}
+
+// N603: a host that cannot read its store proves no less than a stopped one.
+func TestUnreadableStoreCountsAsAnUnreachedHost(t *testing.T) {
+	f := startFleet(t, simulator.Options{Seed: 1}, 3)
+	owner, failed := f.Hosts[0], f.Hosts[2]
+	requireClaim(t, owner, "web")
+	at := f.passTime(30 * time.Second)
+	directory := f.getMachine(failed).store.directory
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+
+	f.requireHolders(owner, staticOffset, at, "web")
+	history := f.lookUpHolder(owner, staticOffset, at)
+	require.False(t, history.IsPartial)
+	require.Len(t, history.Unreached, 1)
+	require.Equal(t, failed.String(), history.Unreached[0].Name)
 }

@@ -37,22 +37,29 @@ func TestAppendAtAnotherOffsetOnlyReturnsTheSize(t *testing.T) {
 }
 
 // appendDailySegments adds segments that begin 0 to dayCount-1 days and an hour ago, oldest first.
-func appendDailySegments(t *testing.T, store *Store, dayCount int) {
+// appendDailySegments returns the segments' IDs, newest first.
+func appendDailySegments(t *testing.T, store *Store, dayCount int) []timeline.SegmentID {
+	ids := make([]timeline.SegmentID, dayCount)
 	for day := dayCount - 1; day >= 0; day-- {
-		require.EqualValues(t, 1, mustAppend(t, store, newSegmentID(time.Duration(24*day+1)*time.Hour), 0, []byte("a")))
+		ids[day] = newSegmentID(time.Duration(24*day+1) * time.Hour)
+		require.EqualValues(t, 1, mustAppend(t, store, ids[day], 0, []byte("a")))
 	}
+	return ids
 }
 
 func TestLimitsDeleteTheOldestSegmentsForGood(t *testing.T) {
 	directory := t.TempDir()
 	store := NewStore(directory, Limits{Retention: 72 * time.Hour, MaxMiB: 8})
-	appendDailySegments(t, store, 4)
+	daily := appendDailySegments(t, store, 4)
 	require.EqualValues(t, timeline.ExpiredSize, mustAppend(t, store, newSegmentID(97*time.Hour), 0, []byte("a")))
 	ids := []timeline.SegmentID{newSegmentID(95 * time.Hour), newSegmentID(50 * time.Hour), newSegmentID(0)}
 	for _, id := range ids {
 		require.EqualValues(t, 3<<20, mustAppend(t, store, id, 0, make([]byte, 3<<20)))
 	}
-	require.Len(t, store.List(), 6)
+	require.Equal(t, []timeline.Segment{
+		{ID: ids[2], Size: 3 << 20}, {ID: daily[0], Size: 1}, {ID: daily[1], Size: 1},
+		{ID: daily[2], Size: 1}, {ID: ids[1], Size: 3 << 20}, {ID: daily[3], Size: 1},
+	}, store.List())
 	require.NoFileExists(t, store.getPath(ids[0]))
 	require.EqualValues(t, timeline.ExpiredSize, mustAppend(t, store, ids[0], 0, []byte("a")))
 
