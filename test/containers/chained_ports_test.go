@@ -2,6 +2,7 @@ package containers
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/runtime/cni"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -154,5 +156,35 @@ func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) 
 			assert.Less(t, time.Since(startTime), maxRemovalDelay)
 			require.Contains(t, listNATRules(t), host.listAllocations()[id]+":80")
 		}
+	})
+}
+
+// N604: a runtime deletes with the current configuration, so the network that has attached the container gets no DEL.
+func TestDeleteRemovesThePortMappingsOfTheContainersEarlierNetwork(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		require.NoError(t, os.MkdirAll(cni.ResultDirectory, 0o700))
+		calls := map[string]pluginCall{}
+		for _, hostPort := range []string{"8081", "8082"} {
+			_, call := newVethContainer(t, hostPort)
+			call.fields = strings.Replace(portMappings, "8080", hostPort, 1)
+			calls[hostPort] = call
+			earlier := call
+			earlier.mainPlugin, earlier.network, earlier.fields = "ptp", "earlier", ""
+			earlier.ipamField = `"ipam": {"type": "host-local", "subnet": "10.88.0.0/16"}`
+			chained, _ := host.attachContainer(earlier)
+			cached := "{" + strings.Replace(chained.fields, "prevResult", "result", 1) + `"kind": "cniCacheV1"}`
+			require.NoError(t, os.WriteFile(cni.ResultDirectory+"/earlier-"+hostPort+"-eth0", []byte(cached), 0o600))
+			chained.mainPlugin, chained.fields = "portmap", chained.fields+call.fields
+			host.attachContainer(chained)
+		}
+
+		withReusedPath := calls["8081"]
+		withReusedPath.namespacePath = calls["8082"].namespacePath
+		host.deleteContainer(withReusedPath)
+		require.Contains(t, listNATRules(t), "--dport 8081 -j DNAT")
+		host.deleteContainer(calls["8081"])
+		require.NotContains(t, listNATRules(t), "--dport 8081")
+		require.Contains(t, listNATRules(t), "--dport 8082 -j DNAT")
 	})
 }

@@ -19,6 +19,8 @@ const (
 	PairDeletionPath = "/v1/cni/pair-deletions"
 	// FlowDeletionPath is the API path at which a POST starts the deletion of the stale UDP flows to "endpoints".
 	FlowDeletionPath = "/v1/cni/flow-deletions"
+	// ResultDirectory is the cache of the CNI library, which containerd and CRI-O use. It has a file NETWORK-CONTAINER-INTERFACE for each attachment.
+	ResultDirectory = "/var/lib/cni/results"
 	// maxNameBytes limits a network name and a container ID.
 	maxNameBytes = 240
 	// maxInterfaceBytes is the kernel's limit on an interface name.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/gc"
 	"ringlet/internal/runtime/kubernetes/cniconfig"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
@@ -39,7 +40,7 @@ func (a *agent) restartForeignSandboxes(ctx context.Context) {
 // stopForeignSandboxes makes the kubelet attach again the pods that have overtaken this pod's start, and so have
 // another allocator's address. Older pods predate Ringlet on the node, and are the operator's to replace.
 func (a *agent) stopForeignSandboxes(ctx context.Context) error {
-	sandboxes := cniconfig.ListForeignSandboxes(cniconfig.ResultDirectory)
+	sandboxes := cniconfig.ListForeignSandboxes(cni.ResultDirectory)
 	if len(sandboxes) == 0 || a.options.podName == "" {
 		return nil
 	}

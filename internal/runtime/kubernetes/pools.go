@@ -3,7 +3,7 @@ package kubernetes
 import (
 	"context"
 
-	"ringlet/internal/runtime/kubernetes/cniconfig"
+	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/kubernetes/pools"
 )
 
@@ -15,6 +15,6 @@ func (a *agent) watchPools(ctx context.Context) {
 	a.pools = pools.StartService(ctx, pools.Config{
 		Server: a.server, ConfigMapName: a.options.poolsConfigMap, Daemon: a.client, Logger: a.Logger,
 		DataDirectory: a.options.dataDirectory, RuntimeDirectory: a.options.runtimeDirectory,
-		ResultDirectory: cniconfig.ResultDirectory,
+		ResultDirectory: cni.ResultDirectory,
 	})
 }

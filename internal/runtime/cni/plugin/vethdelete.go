@@ -2,6 +2,7 @@ package plugin
 
 import (
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 
@@ -59,6 +60,7 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 	case pair.Namespace != nil && pair.IsHostNamespace():
 		return false, nil
 	case getErrorCode(err) == codeCheckFailed:
+		d.removeForeignMappings(pair, entry.ID)
 		// The failure of an ADD must not block its DEL.
 		hasExisted, _ := d.deletePair(pair, d.hasPublishedPorts())
 		return hasExisted, nil
@@ -72,7 +74,9 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		return hasExisted, err
 	}
 	// A runtime deletes with the current configuration, so another plugin may have attached the container.
-	if d.hasPublishedPorts() {
+	if err != nil {
+		d.removeForeignMappings(pair, entry.ID)
+	} else if d.hasPublishedPorts() {
 		removePortmapMappings(listAllocatedAddresses(allocation))
 	}
 	attachment, _ := cni.ParseAllocationID(entry.ID)
@@ -85,6 +89,37 @@ func (d vethDriver) detachByAllocation(pair *veth.Pair, entry spool.Entry) (bool
 		return false, pair.DeleteForeignInterface()
 	}
 	return false, nil
+}
+
+// removeForeignMappings removes portmap's rules for a container that another allocator's network has attached. The namespace's
+// path and the addresses may each have become another container's, so both its interface and the runtime's cache must have an address.
+func (d vethDriver) removeForeignMappings(pair *veth.Pair, id string) {
+	if !d.hasPublishedPorts() {
+		return
+	}
+	attachment, _ := cni.ParseAllocationID(id)
+	cached := listCachedAddresses(attachment)
+	configured, _ := pair.ListAddresses()
+	if addresses := slices.DeleteFunc(configured, func(address netip.Addr) bool { return !slices.Contains(cached, address) }); len(addresses) > 0 {
+		removePortmapMappings(addresses)
+	}
+}
+
+// listCachedAddresses returns the addresses that any network has given to the attachment's interface.
+func listCachedAddresses(attachment cni.Attachment) (addresses []netip.Addr) {
+	entries, _ := os.ReadDir(cni.ResultDirectory) // Not every runtime has one.
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), "-"+attachment.ContainerID+"-"+attachment.Interface) {
+			continue
+		}
+		content, _ := os.ReadFile(cni.ResultDirectory + "/" + entry.Name())
+		cached, _ := fastjson.ParseBytes(content)
+		for _, described := range cached.GetArray("result", "ips") {
+			prefix, _ := netip.ParsePrefix(string(described.GetStringBytes("address")))
+			addresses = append(addresses, prefix.Addr())
+		}
+	}
+	return addresses
 }
 
 // isSpooled reports whether entry repeats a release that is still pending.

@@ -10,10 +10,7 @@ import (
 	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
-// ResultDirectory is the cache of the CNI library, which containerd and CRI-O use. It has a Result for each attachment.
-const ResultDirectory = "/var/lib/cni/results"
-
-// Result has the fields of a file in ResultDirectory that the agent reads.
+// Result has the fields of a file in cni.ResultDirectory that the agent reads.
 type Result struct {
 	ContainerID, IfName string
 	Config              []byte
