@@ -77,8 +77,9 @@ func TestAddressThatArrivesAfterTheDaemonIsNoNewEndpoint(t *testing.T) {
 	require.NotContains(t, string(log), "new_endpoint=true")
 
 	t.Log("a boot that never gets the address leaves the previous endpoint for the next boot")
+	// A paused peer would accept connections, which keeps a rebooted host from serving.
 	for _, peer := range peers {
-		require.NoError(t, peer.Pause())
+		require.NoError(t, peer.Kill())
 	}
 	require.NoError(t, host.Pause())
 	runScript(t, "ip address flush dev late")
