@@ -57,6 +57,10 @@ func createMachine(t testing.TB, name, address string) netnstest.Namespace {
 	machine.Run("sh", "-ec", `echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter; ip link set lo up; ip address add 172.31.0.1 dev lo
 		ip link add uplink up type veth peer name $0 netns 1; ip address add $1; ip route add default via ${2}1`, name, address+addressOptions, racks[rack])
 	runCommand(t, "ip", "link", "set", name, "up", "master", fmt.Sprint("rack", rack))
+	// The kernel reports a link's carrier to its bridge up to 1 s late.
+	waitUntil(t, "the machine reaches its router", func() bool {
+		return machine.Command("busybox", "ping", "-c", "1", "-W", "1", racks[rack]+"1").Run() == nil
+	})
 	return machine
 }
 
