@@ -61,6 +61,16 @@ The old marker stays until the new state file is installed, so an inspection tak
 
 The record is now a condition of each change ([N486](bugs/n486-record-refused-by-full-disk.md)). That replaces the cost, listed below, of a host that serves without one.
 
+### What a rollback leaves behind
+
+The next tester showed that these rules assumed files which commit 6a547762 does not keep (N597 to N602). The rule now is that a fact about the disks counts only while a release that maintains it has run without a gap. That commit drops the disk hash when it writes the record, and deletes the [member serials](bugs/n600-member-serials-outlive-rollback.md) when it starts. A record whose disk hash is missing or differs makes the state a new copy.
+
+| Option for a record without a disk hash | Result |
+|---|---|
+| Add the hash, and compare it at each boot | After a restore from the mirror by 6a547762, the source still reaches the minimum sequence. A degraded array could be refused after a power loss. |
+| Require a new marker | An upgrade on a full data disk or a read-only root filesystem would end all changes. |
+| **A new marker, postponed if a disk is full or read-only** | Chosen. The host is then as protected as before the upgrade. |
+
 ## Checks
 
 A temporary test ran 6,000 seeded scenarios on real files, against the old and the new store. Each had 8 steps out of 17 kinds: starts, reboots, wipes, restores, swaps, moves, other machines, other runtime directories, adoptions and resets. It compared the outcome, the entries, the archives and whether a change was saved.

@@ -151,61 +151,64 @@ func (f *fixture) forceSnapshot(host *cluster.Host, releasedID string) {
 }
 
 func TestReleaseOfAnInheritedAllocationDuringARollbackSurvivesTheNextUpgrade(t *testing.T) {
-	t.Parallel()
-	f := startFourthReleaseCluster(t, 3)
-	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
-	f.releaseContainers(f.FindHost("a1"))
-	inheritancePath := f.startIsolatedWithInheritance(host, address)
-	listed, err := host.ListAllocations()
-	require.NoError(t, err)
-	require.Len(t, listed, 1)
-	require.NoError(t, host.Kill())
+	runForEachRollbackTarget(t, func(t *testing.T, release string) {
+		f := startClusterOfRelease(t, release, 3)
+		host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
+		f.releaseContainers(f.FindHost("a1"))
+		inheritancePath := f.startIsolatedWithInheritance(host, address)
+		listed, err := host.ListAllocations()
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+		require.NoError(t, host.Kill())
 
-	host.RollBack()
-	require.NoError(t, f.Heal())
-	require.Equal(t, localapi.OK, f.startServing(host).Release("inherited-web").Outcome)
-	f.forceSnapshot(host, "inherited-web")
-	require.NoError(t, host.Kill())
-	f.upgradeHost(host)
-	f.requireAllocationsKept(host)
-	f.waitUntil(func(t *assert.CollectT) { require.NoFileExists(t, inheritancePath) })
+		host.RollBack()
+		require.NoError(t, f.Heal())
+		require.Equal(t, localapi.OK, f.startServing(host).Release("inherited-web").Outcome)
+		f.forceSnapshot(host, "inherited-web")
+		require.NoError(t, host.Kill())
+		f.upgradeHost(host)
+		f.requireAllocationsKept(host)
+		f.waitUntil(func(t *assert.CollectT) { require.NoFileExists(t, inheritancePath) })
+	})
 }
 
 func TestResetDuringARollbackDiscardsInheritedAllocations(t *testing.T) {
-	t.Parallel()
-	f := startFourthReleaseCluster(t, 3)
-	host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
-	f.releaseContainers(f.FindHost("a1"))
-	f.startIsolatedWithInheritance(host, address)
-	require.NoError(t, host.Kill())
+	runForEachRollbackTarget(t, func(t *testing.T, release string) {
+		f := startClusterOfRelease(t, release, 3)
+		host, address := f.addHost("a4"), f.startContainer(f.FindHost("a1"), netip.Addr{}).Address
+		f.releaseContainers(f.FindHost("a1"))
+		f.startIsolatedWithInheritance(host, address)
+		require.NoError(t, host.Kill())
 
-	host.RollBack()
-	_, err := host.RunCommand(f.newContext(), "reset", "--data-dir", host.DataDirectory)
-	require.NoError(t, err)
-	require.NoError(t, f.Heal())
-	f.upgradeHost(host)
-	listed, err := host.ListAllocations()
-	require.NoError(t, err)
-	require.Empty(t, listed)
+		host.RollBack()
+		_, err := host.RunCommand(f.newContext(), "reset", "--data-dir", host.DataDirectory)
+		require.NoError(t, err)
+		require.NoError(t, f.Heal())
+		f.upgradeHost(host)
+		listed, err := host.ListAllocations()
+		require.NoError(t, err)
+		require.Empty(t, listed)
+	})
 }
 
 // The isolated host lacks the added block, so its log cannot record the allocation before the rollback.
 func TestInheritedAllocationOfAnAddedBlockSurvivesARollback(t *testing.T) {
-	t.Parallel()
-	f := startFourthReleaseCluster(t, 3)
-	f.mustRun(f.FindHost("a1"), "block", "add", "10.200.0.0/24", "--allow-routed")
-	host := f.addHost("a4")
-	f.startIsolatedWithInheritance(host, netip.MustParseAddr("10.200.0.5"))
-	require.NoError(t, host.Kill())
+	runForEachRollbackTarget(t, func(t *testing.T, release string) {
+		f := startClusterOfRelease(t, release, 3)
+		f.mustRun(f.FindHost("a1"), "block", "add", "10.200.0.0/24", "--allow-routed")
+		host := f.addHost("a4")
+		f.startIsolatedWithInheritance(host, netip.MustParseAddr("10.200.0.5"))
+		require.NoError(t, host.Kill())
 
-	host.RollBack()
-	require.NoError(t, f.Heal())
-	require.Equal(t, localapi.OK, f.startServing(host).ClaimAddress("snapshot-marker", netip.Addr{}).Outcome)
-	require.Equal(t, localapi.OK, host.Release("snapshot-marker").Outcome)
-	f.forceSnapshot(host, "snapshot-marker")
-	require.NoError(t, host.Kill())
-	f.upgradeHost(host)
-	listed, err := host.ListAllocations()
-	require.NoError(t, err)
-	require.Len(t, listed, 1)
+		host.RollBack()
+		require.NoError(t, f.Heal())
+		require.Equal(t, localapi.OK, f.startServing(host).ClaimAddress("snapshot-marker", netip.Addr{}).Outcome)
+		require.Equal(t, localapi.OK, host.Release("snapshot-marker").Outcome)
+		f.forceSnapshot(host, "snapshot-marker")
+		require.NoError(t, host.Kill())
+		f.upgradeHost(host)
+		listed, err := host.ListAllocations()
+		require.NoError(t, err)
+		require.Len(t, listed, 1)
+	})
 }

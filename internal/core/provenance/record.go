@@ -1,6 +1,7 @@
 package provenance
 
 import (
+	"cmp"
 	"fmt"
 
 	"ringlet/internal/advice"
@@ -137,7 +138,8 @@ func (o Observations) explainOtherCopy(content, alternative string) error {
 			ErrOtherState, o.Location.Path, content, o.Record.ResolvedPath, alternative, o.describeRecord())
 	}
 	return fmt.Errorf("%w: %s holds %s; mount the disk that the host last used at %s. %s. %s",
-		ErrUnmounted, o.Location.Path, content, o.Record.MountPoint, alternative, o.describeRecord())
+		ErrUnmounted, o.Location.Path, content, cmp.Or(o.Record.MountPoint, o.Record.ResolvedPath), alternative,
+		o.describeRecord())
 }
 
 func (o Observations) describeRecord() string {

@@ -35,6 +35,40 @@ func TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls(t *testing.T) {
 	knownbug.ExpectFailure(t, "N51", violation, "the next start lacks the rollback")
 }
 
+// Commit 6a547762 updates no record on a full root disk, and acknowledges changes all the same.
+func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
+	host, previous, current := replaceDisk(t, true)
+	killStore(host.store)
+	host.runAsOlderRelease(func() {
+		host.openStore(Intact)
+		host.saveEntries(1)
+	})
+	host.rebootMachine()
+	current.unmountDisk()
+	previous.mountDisk()
+	var violation error
+	if store, _, err := Open(host.options); err == nil {
+		killStore(store)
+		violation = errors.New("the replaced disk was opened")
+	}
+	knownbug.ExpectFailure(t, "N602", violation, "the replaced disk was opened")
+}
+
+func TestStateSurvivesAPowerLossBeforeThePollOfAReplacedMemberDisk(t *testing.T) {
+	host, disk := startHostOnSerialDisk(t, "member/serial=1")
+	disk.serial = "member/serial=2"
+	host.saveEntries(1)
+	host.rebootMachine()
+	store, recovery, err := Open(host.options)
+	require.NoError(t, err)
+	defer killStore(store)
+	var violation error
+	if recovery.Outcome != IntactWithoutMirror {
+		violation = fmt.Errorf("the outcome is %s: %s", recovery.Outcome, recovery.Reason)
+	}
+	knownbug.ExpectFailure(t, "N599", violation, "the outcome is set_aside: the state was written on the disk with")
+}
+
 func TestCommitRepairsAnOverwriteThatKeepsTheChangeTime(t *testing.T) {
 	host := startHost(t)
 	host.saveEntries(1)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/platform/storage/logformat"
@@ -16,6 +17,18 @@ import (
 func (w *writer) resumeState(data statedir.Inspection, state stateFrames) error {
 	isSynced := !data.Contents.HasTornTail && data.Marker.Sequence == data.Sequence
 	hasMoved := w.HasLocationChanged()
+	if !hasMoved && w.AreDisksUnrecorded() {
+		// Nothing shows a move, so a full or read-only disk only postpones the new marker to the next start.
+		err := w.rewriteCopy(state, true)
+		if err == nil || w.log != nil || !isDiskFull(err) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+		w.Logger.Warn("cannot record the disk serials; the next start tries again", "error", err)
+		w.RecheckRecord()
+		if current, err := w.InspectState(w.DataDirectory); err != nil || current.Copy != data.Copy {
+			return errors.Join(statedir.ErrChanged, err) // The new state file is already installed.
+		}
+	}
 	if isSynced && data.Sequence == state.tail.Sequence && !hasMoved {
 		return w.reopenState(data)
 	}
@@ -115,7 +128,13 @@ func (w *writer) reopenState(data statedir.Inspection) error {
 	w.log.detectChanges(w.watchesStateFile)
 	w.log.checksum, _, err = w.log.computeChecksum()
 	// The previous process may have died before it synced padding or a rename.
-	if err := errors.Join(sizeError, err, file.SyncData(), w.FileSystem.SyncDirectory(w.DataDirectory), w.RecordDiskSerial()); err != nil {
+	if err := errors.Join(sizeError, err, file.SyncData(), w.FileSystem.SyncDirectory(w.DataDirectory)); err != nil {
+		return err
+	}
+	// The state has not moved, so this can only create the file. Its absence sets no state aside.
+	if err := w.RecordDiskSerial(); isDiskFull(err) {
+		w.Logger.Warn("cannot record the disk serials; the next start tries again", "error", err)
+	} else if err != nil {
 		return err
 	}
 	if err := w.RecordCopy(w.marker, data.Sequence, w.isAdopting); err != nil {

@@ -88,6 +88,11 @@ func (w *writer) archiveOtherState(state stateFrames) error {
 // rewriteState replaces the state file and the mirror with verified new files that hold
 // state. The caller has inspected the locked data directory, and archived any other state.
 func (w *writer) rewriteState(state stateFrames) error {
+	return w.rewriteCopy(state, w.isAdopting || w.HasLocationChanged())
+}
+
+// rewriteCopy is rewriteState. If isNewCopy, the state gets a new marker, which its block-level copies lack.
+func (w *writer) rewriteCopy(state stateFrames, isNewCopy bool) error {
 	w.installMutex.Lock()
 	defer w.installMutex.Unlock()
 	w.successor = nil
@@ -95,7 +100,7 @@ func (w *writer) rewriteState(state stateFrames) error {
 	if err != nil {
 		return err
 	}
-	current, err := w.EnsureMarker(markers, state.id, w.isAdopting || w.HasLocationChanged())
+	current, err := w.EnsureMarker(markers, state.id, isNewCopy)
 	if err != nil {
 		return err
 	}

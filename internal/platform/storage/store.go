@@ -196,6 +196,12 @@ func (s *Store) Close() error {
 		if err := s.flushPending(); err != nil {
 			return err
 		}
+		// Without the mirror, a state whose disks have all been replaced looks like a clone.
+		if s.writer.HaveMemberDisksChanged() {
+			if err := s.writer.repairDataDirectory(); err != nil {
+				return err
+			}
+		}
 		return s.writer.FileSystem.SyncDirectory(s.writer.DataDirectory)
 	})
 	if errors.Is(err, ErrClosed) {

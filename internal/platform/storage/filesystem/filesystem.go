@@ -71,7 +71,7 @@ type FileSystem interface {
 	// FindMountPoint returns the longest prefix of a resolved path that is a mount
 	// point, other than of a directory that is bound to itself. path need not exist.
 	FindMountPoint(path string) (string, error)
-	// IsTmpfs reports whether path, or its nearest existing parent, is on a tmpfs.
+	// IsTmpfs reports whether path, or its nearest existing parent, is on a tmpfs or a ramfs.
 	IsTmpfs(path string) bool
 	// ReadDiskSerial returns a line ATTRIBUTE=SERIAL for each disk that holds directory, or its nearest existing
 	// parent, and has a serial. The lines are sorted. Those of Btrfs or a stacked device start with MemberPrefix.

@@ -136,7 +136,7 @@ func (OS) IsTmpfs(path string) bool {
 	for unix.Statfs(path, &status) != nil && path != filepath.Dir(path) {
 		path = filepath.Dir(path)
 	}
-	return status.Type == unix.TMPFS_MAGIC
+	return status.Type == unix.TMPFS_MAGIC || uint32(status.Type) == unix.RAMFS_MAGIC
 }
 
 // ReadFile implements FileSystem.

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/storage/filesystem"
 	"ringlet/internal/testing/loopdisk"
+	"ringlet/internal/testing/prerequisite"
 )
 
 // Any sync commits the whole journal, so each one gets its own power loss.
@@ -62,4 +64,12 @@ func TestSyncsReportADeviceError(t *testing.T) {
 	disk.CutPower()
 	require.Error(t, file.SyncData())
 	require.Error(t, system.SyncDirectory(disk.MountPoint))
+}
+
+func TestRamfsCountsAsTmpfs(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	mountPoint := t.TempDir()
+	require.NoError(t, unix.Mount("none", mountPoint, "ramfs", 0, ""))
+	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
+	require.True(t, filesystem.OS{}.IsTmpfs(filepath.Join(mountPoint, "missing")))
 }

@@ -62,7 +62,7 @@ type Directories struct {
 	lockedDirectoryID filesystem.FileID
 	manifest          manifestFile
 	record            recordFile
-	// diskSerial is the serial that RecordDiskSerial has last recorded, or nil.
+	// diskSerial is the serial that RecordDiskSerial has last read, or nil.
 	diskSerial atomic.Pointer[string]
 }
 
@@ -164,7 +164,7 @@ func (d *Directories) RemoveTemporaryFiles() error {
 			return err
 		}
 		for _, name := range names {
-			if _, err := fmt.Sscanf(name, temporaryNameFormat, new(uint64)); err != nil {
+			if _, err := fmt.Sscanf(name, temporaryNameFormat, new(uint64)); err != nil || name == memberSerialFileName {
 				continue
 			}
 			if err := d.RemoveIfPresent(filepath.Join(directory, name)); err != nil {

@@ -12,9 +12,14 @@ import (
 	"ringlet/internal/platform/storage/filesystem"
 )
 
-// diskSerialFileName holds the MachineIdentity.DiskSerial under which the state
-// was written. It is a separate file because the header of format 1 is full.
-const diskSerialFileName = "disk-serial"
+const (
+	// diskSerialFileName holds the MachineIdentity.DiskSerial under which the state
+	// was written. It is a separate file because the header of format 1 is full.
+	diskSerialFileName = "disk-serial"
+	// memberSerialFileName replaces diskSerialFileName for the serials of member disks. Commit 6a547762 would not
+	// update those. The name matches temporaryNameFormat, so that release deletes the file when it starts.
+	memberSerialFileName = "state-0000000000000000.tmp.member-serials"
+)
 
 // readCurrentSerial caches nothing, because the disk can be replaced under a running daemon.
 func (d *Directories) readCurrentSerial() string {
@@ -22,7 +27,10 @@ func (d *Directories) readCurrentSerial() string {
 }
 
 func (d *Directories) readRecordedSerial(directory string) (string, error) {
-	content, err := d.FileSystem.ReadFile(filepath.Join(directory, diskSerialFileName))
+	content, err := d.FileSystem.ReadFile(filepath.Join(directory, memberSerialFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		content, err = d.FileSystem.ReadFile(filepath.Join(directory, diskSerialFileName))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
@@ -62,7 +70,14 @@ func (d *Directories) HasLocationChanged() bool {
 	}
 	recorded, _ := d.readRecordedSerial(d.DataDirectory)
 	serial := d.readCurrentSerial()
-	return recorded != "" && serial != "" && serial != recorded
+	diskHash := d.record.value.DiskHash
+	return serial != "" && (recorded != "" && serial != recorded || diskHash != 0 && diskHash != hashIdentifier(serial))
+}
+
+// AreDisksUnrecorded reports whether the location record lacks the serials of the data directory's disks.
+// The release that wrote it kept the marker of a block-level copy, so another disk may hold the same one.
+func (d *Directories) AreDisksUnrecorded() bool {
+	return d.record.value.StateID != 0 && d.record.value.DiskHash == 0 && d.readCurrentSerial() != ""
 }
 
 // HaveMemberDisksChanged reports whether a disk has been added or removed under the mounted filesystem
@@ -79,12 +94,17 @@ func (d *Directories) HaveMemberDisksChanged() bool {
 // RecordDiskSerial must follow the decision that the state belongs to this disk.
 func (d *Directories) RecordDiskSerial() error {
 	serial := d.readCurrentSerial()
+	d.diskSerial.Store(&serial)
 	recorded, err := d.readRecordedSerial(d.DataDirectory)
-	if err == nil && serial != "" && recorded != serial {
-		err = d.WriteFile(filepath.Join(d.DataDirectory, diskSerialFileName), []byte(serial))
+	if err != nil || serial == "" || recorded == serial {
+		return err
 	}
-	if err == nil {
-		d.diskSerial.Store(&serial)
+	name, otherName := diskSerialFileName, memberSerialFileName
+	if strings.HasPrefix(serial, filesystem.MemberPrefix) {
+		name, otherName = otherName, name
 	}
-	return err
+	if err := d.WriteFile(filepath.Join(d.DataDirectory, name), []byte(serial)); err != nil {
+		return err
+	}
+	return d.removeDurably(filepath.Join(d.DataDirectory, otherName))
 }

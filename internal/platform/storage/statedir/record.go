@@ -52,10 +52,7 @@ func (d *Directories) loadRecord() error {
 		name := fmt.Sprintf(recordNameFormat, xxh3.HashString(d.Machine.MachineID+"\n"+runtimePath))
 		d.record.path = filepath.Join(d.LocationDirectory, name)
 		d.record.saved, d.record.readError = d.readRecord(d.record.path)
-		// The previous process may have died before its sync. On a read-only filesystem, no write could repair that.
-		if err := d.syncRecord(); err != nil && !errors.Is(err, syscall.EROFS) {
-			d.record.needsWrite = true
-		}
+		d.record.needsWrite = !d.tryRecordSync() // The previous process may have died before its sync.
 	}
 	d.record.value, d.record.sourcePath = d.record.saved, d.record.path
 	return d.importLegacyRecord()
@@ -135,6 +132,22 @@ func (d *Directories) OutdateOtherCopies(sequence uint64) error {
 	return d.saveRecord(d.record.value.OutdateOtherCopies(sequence))
 }
 
+// RecheckRecord ends the need for another write of the record, if a failed one has left the durable file unchanged.
+func (d *Directories) RecheckRecord() {
+	if !d.record.needsWrite {
+		return
+	}
+	if record, err := d.readRecord(d.record.path); err == nil && record == d.record.saved {
+		d.record.needsWrite = !d.tryRecordSync()
+	}
+}
+
+// tryRecordSync reports whether the record's file is durable, or on a read-only filesystem, where no write could help.
+func (d *Directories) tryRecordSync() bool {
+	err := d.syncRecord()
+	return err == nil || errors.Is(err, syscall.EROFS)
+}
+
 // saveRecord puts record into effect once it is durable.
 func (d *Directories) saveRecord(record provenance.Record) error {
 	if d.record.path != "" && (record != d.record.saved || d.record.needsWrite) {
@@ -203,7 +216,9 @@ func (d *Directories) ForgetState() error {
 	if err = errors.Join(err, locationErr); locationErr != nil {
 		return err
 	}
-	return errors.Join(err, d.saveRecord(provenance.Record{ResolvedPath: current.ResolvedPath, DirectoryBirth: current.Birth}))
+	return errors.Join(err, d.saveRecord(provenance.Record{
+		ResolvedPath: current.ResolvedPath, DirectoryBirth: current.Birth, DiskHash: hashIdentifier(d.readCurrentSerial()),
+	}))
 }
 
 func (d *Directories) removeDurably(path string) error {

@@ -47,6 +47,8 @@ var storageMutations = []Mutation{
 	removeRule("verification-outlives-boot", Edit{"core/provenance/decide.go", "d.Action == Verify || ", ""}),
 	removeProvenanceRule("disk-of-another-path-is-not-awaited", "record.go", " || o.RecordedLocation.lacksMount(path, mountPoint)", ""),
 	removeStorageRule("block-copy-keeps-marker", "rewrite.go", "w.isAdopting || w.HasLocationChanged()", "false"),
+	removeStorageRule("upgraded-block-copy-keeps-marker", "resume.go", "w.AreDisksUnrecorded()", "false"),
+	removeStorageRule("close-ignores-member-disks", "store.go", "s.writer.HaveMemberDisksChanged()", "false"),
 	removeStorageRule("member-disk-change-is-ignored", "monitor.go", "s.writer.HaveMemberDisksChanged()", "false"),
 	removeStorageRule("failed-record-write-is-ignored", "statedir/record.go", `fmt.Errorf("%w: %w", ErrUnrecorded, err)`, "nil"),
 	removeStorageRule("mount-record-overrides-location-record", "statedir/migrate.go", "d.record.saved != (provenance.Record{})", "false"),
