@@ -131,9 +131,11 @@ func (a *Allocator) createAllocation(request Request, offset block.Offset) *Allo
 		a.postPinChange()
 	}
 	a.appendEntry(entryAssign, encodeAssignment(a.buffer[:0], id, offset))
-	isReturning := a.findReleasedFormer(request, offset) != nil
+	former := a.findReleasedFormer(request, offset)
 	allocation := a.applyAssign(id, offset)
-	allocation.IsReturning = isReturning
+	if former != nil {
+		allocation.IsReturning, allocation.returnedAt = true, a.selectReturnTime(former)
+	}
 	if request.Pool != block.DefaultPool {
 		a.recordPool(allocation, request.Pool)
 	}

@@ -56,6 +56,8 @@ type Allocation struct {
 	FirstRevision uint64
 	// RequestedAt is the loop time of the latest request, or of the restart.
 	RequestedAt time.Duration
+	// returnedAt, with IsReturning, is the loop time of the container's first request in this boot, or 0 after a restart.
+	returnedAt time.Duration
 	// IsNew is true only in the result of the call that created the allocation.
 	IsNew bool
 	// isUnreported is true from the creation until ReportAllocation has sent a reply.

@@ -49,6 +49,7 @@ func (a *Allocator) SetAttributes(allocation Allocation, attributes Attributes) 
 	attributes.PodUID = cmp.Or(attributes.PodUID, existing.PodUID)
 	attributes.Pool, attributes.Identity = existing.Pool, a.selectIdentity(existing)
 	attributes.IsReturning = existing.IsReturning || (existing.Boot != a.boot && existing.buildReturnKey() != container.ReturnKey{})
+	existing.returnedAt = a.selectReturnTime(existing)
 	isLaterImport := existing.Kind == container.KindPlain && attributes.Kind.IsImported()
 	if setsKind := allocation.IsNew || isLaterImport; !setsKind || attributes.Kind == 0 {
 		attributes.Kind = existing.Kind

@@ -19,7 +19,7 @@ import (
 const (
 	// formerRetention is how long after a release, or a restart of the daemon, a snapshot keeps the former holder.
 	formerRetention = time.Hour
-	// failedStartTimeout is how long after a request its release counts as a failed start. No runtime reports a success.
+	// failedStartTimeout is how long after a container's first request in a boot its release counts as a failed start. No runtime reports a success.
 	failedStartTimeout = 2 * time.Minute
 )
 
@@ -34,7 +34,15 @@ type formerHolder struct {
 
 // hasFailedToReturn reports whether the release has ended a start that had got the address of an earlier boot.
 func (f *formerHolder) hasFailedToReturn() bool {
-	return f.IsReturning && f.releasedAt-f.RequestedAt < failedStartTimeout
+	return f.IsReturning && f.releasedAt-f.returnedAt < failedStartTimeout
+}
+
+// selectReturnTime returns the returnedAt of a request that follows the allocation previous.
+func (a *Allocator) selectReturnTime(previous *Allocation) time.Duration {
+	if previous.Boot == a.boot {
+		return previous.returnedAt
+	}
+	return a.loop.Now()
 }
 
 // formerHolders has the latest released allocation of each key, until its address is allocated again.

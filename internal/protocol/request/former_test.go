@@ -200,3 +200,16 @@ func TestReplacementByTheSameContainerSurvivesAFailedScan(t *testing.T) {
 func TestReplacementByAnotherContainerSurvivesAFailedScan(t *testing.T) {
 	knownbug.ExpectFailure(t, "N115", checkReplacementWithFailedScan(t, "shop/other"), "the refused claim has released the holder")
 }
+
+// N611: each short run passed the preference on, so every later restart waited for a scan.
+func TestShortRunsDoNotProlongTheReturn(t *testing.T) {
+	f := newBootedFixture(t)
+	former := f.runRequest(t, newPodRequest(oldSandboxID, 7), 0)
+	f.beginBoot()
+	for _, inode := range []uint64{8, 9} {
+		require.Equal(t, former, f.runRequest(t, newPodRequest(oldSandboxID, inode), time.Second))
+		f.cluster.RunFor(61 * time.Second)
+		f.releaseID(oldSandboxID)
+	}
+	require.NotEqual(t, former, f.runRequest(t, newPodRequest(oldSandboxID, 10), time.Second))
+}
