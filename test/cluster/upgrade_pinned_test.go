@@ -15,8 +15,9 @@ func TestUpgradedHostsGetTheLastPinnedAddressesOfAnOldHost(t *testing.T) {
 	t.Parallel()
 	for _, siteSizes := range [][]int{{12}, {2, 2, 2}, {4, 4}} {
 		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
-			t.Parallel()
-			requireLastPinnedAddressesUsable(t, startFourthReleaseCluster(t, siteSizes...))
+			runForEachRollbackTarget(t, func(t *testing.T, release string) {
+				requireLastPinnedAddressesUsable(t, startClusterOfRelease(t, release, siteSizes...))
+			})
 		})
 	}
 }

@@ -11,16 +11,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/prerequisite"
 )
 
 func TestMixedVersionsGrantASubnetToEachOther(t *testing.T) {
 	t.Parallel()
 	const subnet, usableCount = "10.33.0.0/26", 64 - 3
-	for name, recipientName := range map[string]string{"to an upgraded host": "a1", "to an old host": "a2"} {
+	for name, testCase := range map[string]struct{ release, recipientName string }{
+		"to an upgraded host":                      {prerequisite.LatestRelease, "a1"},
+		"to an old host":                           {prerequisite.LatestRelease, "a2"},
+		"to an upgraded host at cluster version 4": {prerequisite.FourthRelease, "a1"},
+		"to an old host at cluster version 4":      {prerequisite.FourthRelease, "a2"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFourthReleaseCluster(t, 3, 2)
-			recipient := f.FindHost(recipientName)
+			f := startClusterOfRelease(t, testCase.release, 3, 2)
+			recipient := f.FindHost(testCase.recipientName)
 			_, err := recipient.RunCommand(f.newContext(), "block", "add", subnet)
 			require.NoError(t, err)
 			for _, name := range []string{"a1", "a3", "b1"} {

@@ -173,6 +173,7 @@ func TestFleetRollsBackBeforeTheRaise(t *testing.T) {
 		expectedVersion string
 	}{
 		"founded at version 5":    {startReleasedCluster, "5"},
+		"founded at version 4":    {startFourthReleaseCluster, "4"},
 		"migrated from version 1": {startReleasedClusterAtVersion1, "4"},
 	} {
 		t.Run(name, func(t *testing.T) {
