@@ -131,11 +131,11 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 		}
 		records := listRecords(runtimeDirectory)
 		unrecorded := slices.DeleteFunc(buildMissingRecords(runtimeDirectory, listed, records), isForeign)
+		// This pass does not move their rules: those of an ADD that has yet to write its record are the newest.
 		if len(unrecorded) > 0 {
 			if err := change.recoverRecords(unrecorded); err != nil {
 				return err
 			}
-			records = listRecords(runtimeDirectory)
 		}
 		var expected []rule
 		isRecorded := map[string]bool{}
@@ -155,9 +155,9 @@ func Repair(runtimeDirectory string, isHolder func(hostInterface string, address
 			change.ensureBaseChains(family)
 		}
 		if len(missing) > 0 {
-			// Only a rewrite of all recorded rules restores their precedence.
+			// Only a rewrite of all recorded rules restores their precedence. They follow those of an ADD since the listing.
 			change.deleteRules(slices.DeleteFunc(listed, func(present rule) bool { return !isRecorded[present.group] }))
-			change.insertRules(expected)
+			change.appendRules(expected)
 		}
 		return err
 	})

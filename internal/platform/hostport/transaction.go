@@ -140,13 +140,24 @@ func selectChainRules(family uint8, table, chain string) rtnetlink.Attributes {
 // insertRules puts rules, in their order, before the others of their chains.
 func (t *transaction) insertRules(rules []rule) {
 	for _, added := range slices.Backward(rules) {
-		payload := selectChainRules(added.family, added.table, added.chain).
-			Add(unix.NLA_F_NESTED|unix.NFTA_RULE_EXPRESSIONS, added.expressions)
-		if comment := added.comment + "\x00"; added.comment != "" {
-			payload = payload.Add(unix.NFTA_RULE_USERDATA, append([]byte{commentKind, byte(len(comment))}, comment...))
-		}
-		t.appendChange(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE, payload)
+		t.addRule(added, 0)
 	}
+}
+
+// appendRules puts rules, in their order, after the others of their chains.
+func (t *transaction) appendRules(rules []rule) {
+	for _, added := range rules {
+		t.addRule(added, unix.NLM_F_APPEND)
+	}
+}
+
+func (t *transaction) addRule(added rule, flags uint16) {
+	payload := selectChainRules(added.family, added.table, added.chain).
+		Add(unix.NLA_F_NESTED|unix.NFTA_RULE_EXPRESSIONS, added.expressions)
+	if comment := added.comment + "\x00"; added.comment != "" {
+		payload = payload.Add(unix.NFTA_RULE_USERDATA, append([]byte{commentKind, byte(len(comment))}, comment...))
+	}
+	t.appendChange(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|flags, payload)
 }
 
 // deleteRules deletes listed rules, and the chain to which one of them jumps. That chain must then be empty.

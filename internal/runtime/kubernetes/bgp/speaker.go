@@ -96,9 +96,12 @@ func (s *Speaker) Run(ctx context.Context) error {
 			return fmt.Errorf("BIRD does not answer: %w", err)
 		}
 		// One dead uplink must not halt a rollout, but values with which no session works must.
-		isEstablished := func(session bird.Session) bool { return session.IsEstablished }
-		isReady := len(sessions) == 0 || slices.ContainsFunc(sessions, isEstablished)
+		isReady := slices.ContainsFunc(sessions, func(session bird.Session) bool { return session.IsEstablished })
 		err = nodefs.SetMarker(filepath.Join(s.PrivateDirectory, "ready"), isReady)
+		if len(sessions) == 0 {
+			err = errors.Join(err, errors.New("this pod is not ready, because routing.bgp.peers gives its node no router; "+
+				"check each nodeSelector, and the node's default routes"))
+		}
 		s.LogWarning(errors.Join(err, s.reconfigure(ctx)))
 	}
 }
