@@ -19,7 +19,7 @@
 
 **Loopback.** A connection from 127.0.0.1 needs `route_localnet` on the host's end, which also lets the container address the host's loopback services. Two rules of the NAT hook drop such connections, and those of a neighbor to a port that is published only on 127.0.0.1. `::1` cannot be routed to a container, so it is not mapped, and a client of `localhost` gets a refusal at once.
 
-**A reload of the firewall** deletes the table, as it deletes `portmap`'s chains. ADD therefore also writes a record, and the daemon compares records and rules every 2 s, or every 5 s while there is no record. It restores a record only while the pair exists and the address is allocated to it. If a rule is missing, it rewrites all recorded rules, newest first. The first version added only the missing ones, in the order of the file names, and a model acting as a tester found that the earlier of two containers could then take their shared port. A missing record deletes nothing, and the daemon [writes it again](bugs/n439-port-records-not-recovered.md) from the rules. There is no lock between the daemon and the plugins, since a paused daemon must not block a DEL. The plugin removes the record before the rules, and the daemon reads the rules before the records. The worst race adds a rule twice, or restores one until the next pass.
+**A reload of the firewall** deletes the table, as it deletes `portmap`'s chains. ADD therefore also writes a record, and the daemon compares records and rules every 2 s, or every 5 s while there is no record. It restores a record only while the pair exists and the address is allocated to it. If a rule is missing, it rewrites all recorded rules, newest first, [at the end of the chain](bugs/n542-repair-reverses-port-precedence.md). The first version added only the missing ones, in the order of the file names, and a model acting as a tester found that the earlier of two containers could then take their shared port. A missing record deletes nothing, and the daemon [writes it again](bugs/n439-port-records-not-recovered.md) from the rules. There is no lock between the daemon and the plugins, since a paused daemon must not block a DEL. The plugin removes the record before the rules, and the daemon reads the rules before the records. The worst race adds a rule twice, or restores one until the next pass.
 
 **UDP.** ADD and DEL delete the flows to the port at the host's own addresses. That dumps the conntrack table, so such an ADD is late beside a large one. The dump cannot run earlier, because the port is unknown until the ADD. Flows to the same port of other machines stay.
 
