@@ -34,4 +34,6 @@ A model's audit of the limits judged the third row fixable, at the cost of [K18]
 
 **Test.** `TestImageBesideARunningOutdatedHostAllocatesNoDuplicate`, formerly an expected failure, and the model's rule `distrust_running_witness`.
 
-**Cost.** A boot after a long downtime takes up to 21 more dials and 1.6 ms more (simulated, 60 hosts), and 0.4 s more if its site's voters are silent. The dials of a power failure are unchanged. Beside only a minority, as among the last survivors of the only site, such a host needs `confirm-state`, and `recover` waits for that. `TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator` required the opposite, and was replaced. The campaign's operator runs the command too: 4 of 6,000 schedules needed it.
+**Cost.** A boot after a long downtime takes up to 21 more dials and 1.6 ms more (simulated, 60 hosts), and 0.4 s more if its site's voters are silent. The dials of a power failure are unchanged. Beside only a minority, as among the last survivors of the only site, such a host needs `confirm-state` or `recover`. `TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator` required the opposite, and was replaced.
+
+**Two exceptions.** With the first version, `recover` waited for such a host without end in 4 of 6,000 random schedules. Three had a host without a row or a range, which can allocate nothing from its disk, and now needs no majority. The fourth was the harmless history of the third row. There the poll of `recover` now stands for the majority, because the operator declares it lost (`TestRecoveryConfirmsAHostThatReachesOnlyAMinority`). So K3 remains if `recover` runs by mistake in a cut-off minority with an old image. A stricter rule would wait until every machine of the inventory is in reach. It needs unconfirmed hosts to answer that poll, and was not built.

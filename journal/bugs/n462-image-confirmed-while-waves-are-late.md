@@ -28,8 +28,8 @@ The first version let the host coalesce a new grant with its deferred addresses.
 
 **Rejected.** Counting every witness without a recent wave as busy: an idle fleet has no waves, so each fast boot would refuse starts for 5 s, and later records would still be missed. Deferring after every boot: most containers would lose their former addresses.
 
-**What remains.** The host uses a deferred address for a static request, or if no peer has another. The deferral for a member that answers rounds ends after 30 s, the time in which the fleet promises to converge: with 15 s per hop, one seed of eight moved the address after that (N596). The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The others could end if the deferral waited for the ring of a voter of a later round, which was not built.
+**What remains.** The host uses a deferred address for a static request, or if no peer has another. The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The third could end if every boot deferred, which was rejected above. The deferral first ended on a timer ([N596](n596-deferral-ends-before-late-grant.md)).
 
 **Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is the expected failure of the remainder. No model has the deferral.
 
-**Cost.** After such a boot the first start waits for one grant, 1 ms in the simulator. For about 30 s, containers get other addresses than before their DEL, and up to 192 addresses move to the host.
+**Cost.** After such a boot the first start waits for one grant, 1 ms in the simulator. For about 20 s, containers get other addresses than before their DEL, and up to 192 addresses move to the host.

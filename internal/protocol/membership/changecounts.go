@@ -106,6 +106,13 @@ func (m *Membership) GetRecordedCount() uint64 {
 	return max(emptyLogCount, m.identity.AnsweredCount)
 }
 
+// RequestDomainRound asks one voter of domain for a round.
+func (m *Membership) RequestDomainRound(domain hostid.Domain) {
+	if m.isRunning() {
+		m.domains.getDomain(domain).notices.requestRound()
+	}
+}
+
 // ScheduleCountRound tells that the host's change count has risen.
 func (m *Membership) ScheduleCountRound() {
 	if domain := m.identity.getAdmittedID().Domain; m.replica.Epoch(domain) != nil {

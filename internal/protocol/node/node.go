@@ -136,6 +136,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
 	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
+	n.heldNetwork.HandleRecoveryPoll = n.Verifier.RecordRecovery
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
 	n.Reclaimer = reclaim.New(environment, n.Replica, n.Membership)
@@ -145,7 +146,10 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	})
 	n.Verifier.ConnectNetwork(n.Network, n.ChangeCounts)
 	n.Membership.SetChangeCounts(n.ChangeCounts)
-	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, func() bool { return n.Reclaimer.ListMissingQuorums()[n.config.Site] != "" })
+	n.deferral = verification.NewDeferral(environment, n.Replica, n.Allocator, verification.DeferralHost{
+		LacksQuorum:  func() bool { return n.Reclaimer.ListMissingQuorums()[n.config.Site] != "" },
+		RequestRound: n.Membership.RequestDomainRound, FetchVoterReplicas: n.Verifier.FetchVoterReplicas,
+	})
 	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,

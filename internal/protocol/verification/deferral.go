@@ -35,6 +35,17 @@ type storedDeferral struct {
 	Blockers []hostid.ID `cbor:"2,keyasint,omitempty"`
 	// MayBeClone means that the host's previous endpoint was silent.
 	MayBeClone bool `cbor:"3,keyasint,omitempty"`
+	// ProofEpoch, unless 0, is the epoch of ProofDomain whose checkpoint the ring must include before any blocker is removed.
+	ProofEpoch  uint32        `cbor:"4,keyasint,omitempty"`
+	ProofDomain hostid.Domain `cbor:"5,keyasint,omitempty"`
+}
+
+// DeferralHost is what a Deferral needs from the other components.
+type DeferralHost struct {
+	// LacksQuorum reports whether the host's site seems to have no quorum.
+	LacksQuorum        func() bool
+	RequestRound       func(hostid.Domain)
+	FetchVoterReplicas func(voters epoch.Voters, done func()) (cancel func())
 }
 
 // Deferral makes a confirmed host use the addresses on its disk last, while a silent host may be
@@ -43,10 +54,11 @@ type Deferral struct {
 	environment *env.Environment
 	state       *replica.Replica
 	local       *allocator.Allocator
-	lacksQuorum func() bool
+	host        DeferralHost
 	stored      storedDeferral
-	// spreadEnd is when the records from before the boot have arrived from every active member.
-	spreadEnd time.Duration
+	proofTask   *env.Task
+	// cancelFetch is not nil after advanceProof has asked the voters.
+	cancelFetch func()
 	// removalTimes says when each resolved blocker is removed, if it stays resolved and the site keeps its quorum.
 	removalTimes map[hostid.ID]time.Duration
 	blockerTask  *env.Task
@@ -54,9 +66,10 @@ type Deferral struct {
 	grantTask    *env.Task
 }
 
-// NewDeferral returns a deferral that is idle until Start. lacksQuorum reports whether the host's site seems to have no quorum.
-func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator, lacksQuorum func() bool) *Deferral {
-	d := &Deferral{environment: environment, state: state, local: local, lacksQuorum: lacksQuorum}
+// NewDeferral returns a deferral that is idle until Start.
+func NewDeferral(environment *env.Environment, state *replica.Replica, local *allocator.Allocator, host DeferralHost) *Deferral {
+	d := &Deferral{environment: environment, state: state, local: local, host: host}
+	d.proofTask = env.NewTask(environment, d.advanceProof)
 	d.blockerTask = env.NewTask(environment, d.checkBlockers)
 	d.cloneTask = env.NewTask(environment, func() {
 		d.stored.MayBeClone = false
@@ -113,11 +126,11 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	d.environment.Logger.Info("the host uses its earlier free addresses last while other hosts may be silent", "new_endpoint", confirmation.HasNewEndpoint)
 	blockers = append(blockers, d.stored.Blockers...)
 	slices.SortFunc(blockers, hostid.ID.Compare)
-	d.stored = storedDeferral{spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint}
-	d.saveDeferral()
-	if confirmation.MayLackRecord {
-		d.spreadEnd = d.environment.Now() + MaxSpreadDuration
+	d.stored.Spans, d.stored.Blockers, d.stored.MayBeClone = spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint
+	if confirmation.MayLackRecord && len(blockers) > 0 {
+		d.stored.ProofEpoch, d.stored.ProofDomain = newest.Number+proofRoundCount, newest.Domain
 	}
+	d.saveDeferral()
 	d.applyDeferral()
 	if confirmation.HasNewEndpoint || confirmation.MayLackRecord || d.grantTask.IsScheduled() {
 		d.awaitGrants()
@@ -133,6 +146,9 @@ func (d *Deferral) awaitGrants() {
 func (d *Deferral) applyDeferral() {
 	d.local.SetDeferred(d.stored.Spans)
 	d.removalTimes = nil
+	if d.stored.ProofEpoch != 0 {
+		d.proofTask.Reschedule(proofInterval)
+	}
 	if d.checkBlockers(); d.stored.MayBeClone {
 		d.cloneTask.Reschedule(MaxSplitDuration)
 	}
@@ -142,10 +158,10 @@ func (d *Deferral) applyDeferral() {
 func (d *Deferral) checkBlockers() {
 	previous := d.removalTimes
 	d.removalTimes = nil
-	if !slices.ContainsFunc(d.stored.Blockers, d.isResolved) {
+	if d.stored.ProofEpoch != 0 || !slices.ContainsFunc(d.stored.Blockers, d.isResolved) {
 		return
 	}
-	if d.lacksQuorum() {
+	if d.host.LacksQuorum() {
 		d.blockerTask.ScheduleWithin(recordDelay)
 		return
 	}
@@ -155,7 +171,7 @@ func (d *Deferral) checkBlockers() {
 		if !d.isResolved(blocker) {
 			return false
 		}
-		removalTime := max(cmp.Or(previous[blocker], now+recordDelay), d.spreadEnd)
+		removalTime := cmp.Or(previous[blocker], now+recordDelay)
 		if removalTime > now {
 			d.removalTimes[blocker] = removalTime
 			d.blockerTask.ScheduleWithin(removalTime - now)

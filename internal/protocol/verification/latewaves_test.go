@@ -142,5 +142,22 @@ func TestDeferralLastsUntilTheLostGrantHasArrived(t *testing.T) {
 			return violation != nil || donor.Successor != nil
 		})
 	}
-	knownbug.ExpectFailure(t, "N596", violation, "is ready on")
+	require.NoError(t, violation)
+}
+
+func TestDeferralAfterAFastBootEndsOnceTheVotersHaveAnswered(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18", HasFastBoot: true}, 30)
+	cluster.RunFor(time.Minute)
+	for index, host := range sites[0][24:28] {
+		host.Reboot()
+		require.True(t, cluster.RunUntil(2*time.Second, host.IsServing))
+		require.Positive(t, host.Node.Allocator.Counts().Deferred)
+		if index%2 == 1 {
+			host.Crash()
+			host.Start()
+		}
+		require.True(t, cluster.RunUntil(30*time.Second, func() bool { return host.Node.Allocator.Counts().Deferred == 0 }))
+		cluster.RunFor(30 * time.Second)
+	}
 }

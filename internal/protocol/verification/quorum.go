@@ -23,14 +23,21 @@ const (
 )
 
 // hasCurrentWitnesses reports whether the confirmed witnesses cannot have been cut off for over MaxDowntime.
+// That does not matter to a host that has neither a row nor a range.
 func (v *Verifier) hasCurrentWitnesses() bool {
-	if v.progress.IsRecent || v.hasMajority() {
+	if v.progress.IsRecent || v.hasSeenRecovery || !v.isAdmitted(v.self.Node) || v.hasMajority() {
 		return true
 	}
 	if v.majorityQueryID == 0 {
 		v.askMajority()
 	}
 	return false
+}
+
+// RecordRecovery tells that an operator has declared a majority to be gone for good, by running recover among the host's peers.
+func (v *Verifier) RecordRecovery() {
+	v.hasSeenRecovery = true
+	v.updatePhase()
 }
 
 // hasMajority also accepts the voters of another site, whose hosts are current although the host's own site may be lost.

@@ -154,6 +154,16 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	requireStaleBeforeServing(t, cluster, hosts[0])
 }
 
+func TestRecoveryConfirmsAHostThatReachesOnlyAMinority(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 5)
+	simulator.DestroyHosts(hosts[2:]...)
+	rebootAfterLongDowntime(hosts[0])
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+	require.NoError(t, hosts[1].Recover().Wait().Err)
+	require.NoError(t, hosts[0].AllocateNext().Wait().Err)
+}
+
 func TestForgottenExportCausesNoDuplicateAfterABootOfOneSecond(t *testing.T) {
 	require.NoError(t, forgetPendingExport(t, replica.MaxVersion))
 }

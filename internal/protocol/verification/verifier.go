@@ -132,6 +132,7 @@ type Verifier struct {
 	// voterReachedAt holds when each voter, or other target of askMajority, had a replica that the local one includes.
 	voterReachedAt  map[hostid.Node]time.Duration
 	majorityQueryID uint64
+	hasSeenRecovery bool
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
 	// formerEndpoint is the first value of previousEndpoint.

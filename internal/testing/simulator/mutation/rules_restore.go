@@ -76,6 +76,8 @@ var restoreMutations = []Mutation{
 		returnEarly("protocol/membership/reportedexports.go", "hasForgottenExport(newest *epoch.Epoch) bool", "false")),
 	removeTestedRule("recovery-withholds-exports", Test{"internal/testing/simulator/scenario", "TestSettlingDecidesAPendingExport"},
 		Edit{"protocol/membership/reportedexports.go", " && !p.replica.HasUnreleasedClosure()", ""}),
+	removeTestedRule("deferral-ends-without-proof", selectVerificationTest("TestDeferralLastsUntil"),
+		Edit{"protocol/verification/deferral.go", "if d.stored.ProofEpoch != 0 || ", "if "}),
 	removeTestedRule("no-deferred-space", selectVerificationTest("SpaceLast|OriginalLast"),
 		returnEarly("core/allocator/deferral.go", "SetDeferred(spans []block.Span)", "")),
 }
