@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -79,8 +80,17 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			c.runKubectl("--namespace", "kube-system", "get", "configmap/ringlet-cluster-backup")
 			c.runKubectl("--namespace", "kube-system", "delete", "secret/ringlet-key")
 			c.runKubectl("--namespace", "kube-system", "wait", "--for", "delete", "--timeout", waitTimeout.String(), "configmap/ringlet-cluster-backup")
-			// The manual deletes the objects with this label.
-			require.NotContains(t, c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings", "--selector", "!ringlet/retained-by"), "ringlet")
+			// Only the access to the pool policy remains, and it has the label by which the manual deletes it.
+			var expected []string
+			for _, kind := range []string{"role", "rolebinding", "clusterrole", "clusterrolebinding"} {
+				expected = append(expected, kind+".rbac.authorization.k8s.io/ringlet-pools-kube-system")
+			}
+			for _, selector := range []string{"", "ringlet/retained-by=kube-system"} {
+				names := strings.Fields(c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings,clusterroles,clusterrolebindings",
+					"--selector", selector, "--output", "name"))
+				names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, "ringlet") })
+				require.ElementsMatch(t, expected, names, "selector %q", selector)
+			}
 		}},
 	})
 }
