@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestInitOnAnyHostUsesTheTokenOfKeygen(t *testing.T) {
@@ -67,4 +69,23 @@ func TestKeygenOnAMemberWritesNoToken(t *testing.T) {
 	require.Contains(t, runOnHost(t, host, 0, "keygen", directory+"/new.key"), "no founding token")
 	require.FileExists(t, directory+"/new.key")
 	require.NoFileExists(t, directory+"/new.key.token")
+}
+
+// A configuration tool copies only the key's line, and installs the file of keygen when it provisions the host again.
+func TestRotationLeavesNoTokenOfAKeygenWithoutADaemon(t *testing.T) {
+	t.Parallel()
+	host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start().InitCluster(), filepath.Join(t.TempDir(), "new.key")
+	host.Stop()
+	runOnHost(t, host, 0, "keygen", path)
+	keys, err := clusterkey.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, keys.ReplaceFile(host.Config.KeyFile))
+	host.Start().WaitUntilServing()
+	host.Stop()
+	require.NoError(t, os.Rename(path, host.Config.KeyFile))
+	var violation error
+	if len(clusterkey.FindTokens(host.Config.KeyFile)) > 0 {
+		violation = errors.New("the key of a founded cluster has a valid founding token")
+	}
+	knownbug.ExpectFailure(t, "N438", violation, "has a valid founding token")
 }

@@ -88,7 +88,11 @@ func TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback(t *testing.T) {
 			for _, selector := range []string{"", "ringlet/retained-by=kube-system"} {
 				names := strings.Fields(c.runKubectl("--namespace", "kube-system", "get", "roles,rolebindings,clusterroles,clusterrolebindings",
 					"--selector", selector, "--output", "name"))
-				names = slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, "ringlet") })
+				names = slices.DeleteFunc(names, func(name string) bool {
+					// The release of checkUpgradeRendering is still installed.
+					isOfOtherRelease := strings.HasPrefix(name, "clusterrole") && strings.HasSuffix(name, "-default")
+					return isOfOtherRelease || !strings.Contains(name, "ringlet")
+				})
 				require.ElementsMatch(t, expected, names, "selector %q", selector)
 			}
 		}},

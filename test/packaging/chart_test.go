@@ -2,6 +2,7 @@ package packaging
 
 import (
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -40,6 +41,25 @@ func TestChartDerivesTheDaemonsRoutes(t *testing.T) {
 		require.NoError(t, err, output)
 		require.Contains(t, output, `{name: RINGLET_INSTALL_ROUTES, value: "`+expected+`"}`, values)
 		require.Equal(t, strings.Contains(values, "peers"), strings.Contains(output, "name: ringlet-bgp\n"), values)
+	}
+}
+
+func TestChartAddsItsSettingsOnlyToRingletsPlugins(t *testing.T) {
+	const settings = `"poolsFromAgent": true, "staticAddresses": {"shop": ["10.32.6.3"]}`
+	// The chart must add settings where the configuration has the field "marker".
+	for _, plugins := range []string{
+		`"plugins": [{"type": "ringlet-veth", "marker": 0}, {"type": "portmap"}]`,
+		`"plugins": [{"type": "ptp", "ipam": {"type": "ringlet-ipam", "marker": 0}}, {"type": "tuning"}]`,
+		`"plugins": [{"type": "bridge", "ipam": {"type": "host-local"}}, {"type": "ptp", "ipam": {"type": "ringlet-ipam", "marker": 0}}]`,
+	} {
+		config := `{"cniVersion": "1.0.0", "name": "pods", ` + plugins + `}`
+		output, err := renderChart(t, `{staticAddresses: {shop: [10.32.6.3]}, cni: {config: `+strings.ReplaceAll(config, `, "marker": 0`, "")+`}}`)
+		require.NoError(t, err, output)
+		arguments := listMatches(t, `(?m)- ("--network-config=.*")$`, output)
+		require.Len(t, arguments, 1)
+		argument, err := strconv.Unquote(arguments[0])
+		require.NoError(t, err)
+		require.JSONEq(t, strings.ReplaceAll(config, `"marker": 0`, settings), strings.TrimPrefix(argument, "--network-config="))
 	}
 }
 

@@ -29,7 +29,7 @@ func (a *agent) restartForeignSandboxes(ctx context.Context) {
 		}
 		// The runtime reloads its configuration meanwhile, and completes the starts that it has begun.
 		for backoff.ResetInterval(); supervisor.SleepFor(ctx, supervisor.CheckInterval+backoff.DrawDelay()); {
-			err := a.stopForeignSandboxes(ctx)
+			err := a.stopForeignSandboxes(ctx, cni.ResultDirectory)
 			if warnings.LogWarning(err); err == nil {
 				break
 			}
@@ -39,8 +39,8 @@ func (a *agent) restartForeignSandboxes(ctx context.Context) {
 
 // stopForeignSandboxes makes the kubelet attach again the pods that have overtaken this pod's start, and so have
 // another allocator's address. Older pods predate Ringlet on the node, and are the operator's to replace.
-func (a *agent) stopForeignSandboxes(ctx context.Context) error {
-	sandboxes := cniconfig.ListForeignSandboxes(cni.ResultDirectory)
+func (a *agent) stopForeignSandboxes(ctx context.Context, resultDirectory string) error {
+	sandboxes := cniconfig.ListForeignSandboxes(resultDirectory)
 	if len(sandboxes) == 0 || a.options.podName == "" {
 		return nil
 	}

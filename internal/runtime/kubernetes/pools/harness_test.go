@@ -35,6 +35,8 @@ type objects struct {
 	isDown, isHung bool
 	// readCount counts the requests for one namespace, except those of probeServer.
 	readCount int
+	// afterConfigMapRead, if not nil, edits the objects between a read of the ConfigMap and its reply.
+	afterConfigMapRead func(*objects)
 
 	status      api.Status
 	allocations []api.Allocation
@@ -156,6 +158,9 @@ func (n *testNode) serveKubernetes(writer http.ResponseWriter, request *http.Req
 	case isNamespaceRead && hasNamespace:
 		fmt.Fprint(writer, formatNamespace(name))
 	case name == "ringlet-pools" && current.declarations != "":
+		if current.afterConfigMapRead != nil {
+			n.editObjects(current.afterConfigMapRead)
+		}
 		fmt.Fprint(writer, configMap)
 	default:
 		writer.WriteHeader(http.StatusNotFound)

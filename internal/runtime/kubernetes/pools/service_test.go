@@ -137,6 +137,15 @@ func TestAbsentConfigMapDeclaresNothing(t *testing.T) {
 	require.Equal(t, defaultPool, n.startPod("plain", "2", ""))
 }
 
+// A rollback to a revision without pools writes the same ConfigMap as a deletion of the last entry.
+func TestEmptyDeclarationsWithdrawOnlyTheAccessToPools(t *testing.T) {
+	n := startNode(t, objects{annotations: map[string]string{"shop": "red", "plain": ""}, declarations: formatDeclaration("red", "shop")})
+	require.Equal(t, redPool, n.startPod("shop", "1", ""))
+	n.editObjects(func(o *objects) { o.declarations = "[]" })
+	require.Contains(t, n.startPod("shop", "2", ""), refusal)
+	require.Equal(t, defaultPool, n.startPod("plain", "3", ""))
+}
+
 func TestStaleNodeChangesNoPool(t *testing.T) {
 	n := startNode(t, objects{declarations: formatDeclaration("removed")})
 	n.editObjects(func(o *objects) { o.isDown = true })
