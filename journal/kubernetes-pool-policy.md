@@ -25,4 +25,4 @@ In an earlier run under more load, the two requests were sequential. One then ad
 
 With pools, a node whose agent lacks the API server starts no new pod, in any namespace. A sandbox's restart then waits up to 1.5 s.
 
-**What remains.** A cluster without pools must not depend on the API server. So a node that cannot ask, or whose watch died silently in the last 25 s, gives a default address to a newly annotated namespace. That ends once its peers report the first pool. If a halted rollback leaves a node with only a pod of 6a547762, as after a reboot, a cluster with pools starts no pod there until the next upgrade.
+**What remains.** A cluster without pools must not depend on the API server. So a node that cannot ask, or whose watch died silently in the last 25 s, gives a default address to a newly annotated namespace. That ends once its peers report the first pool. If a halted rollback leaves a node with only a pod of 6a547762, as after a reboot, a cluster with pools starts no pod there until the next upgrade ([N612](bugs/n612-earlier-agent-serves-no-pool-policy.md)).

@@ -22,3 +22,12 @@
 **Failed attempt.** An audit proposed a start-up taint that the agent removes. On a node with such a taint, a DaemonSet that tolerates every taint, as many node agents do, still got `10.88.0.2`. Static pods and those with a `nodeName` bypass it too, and only the kubelet's flags can set it in time.
 
 **Remains.** The pod has the other address until Ringlet's pod has run. Before that, the node has none of Ringlet's code, and its kubelet starts pods concurrently with whichever configuration the image provides. Only the image can prevent that.
+
+**Open.** A model that acted as a tester read two gaps in the restart, and unit tests confirm both. Neither has had a fix built, because the obvious ones restart pods that must keep running.
+
+| Gap | Obvious fix | Why not |
+|---|---|---|
+| While `import: true` stays set, no pod is restarted, even on a node that joins after the import. | Restart once the daemon serves | An imported pod also has another allocator's entry in the cache. The daemon's allocations do not identify those pods: one that the input lacked has none. |
+| A pod stays if it is over 60 s older than the agent's own, as after a first Ringlet pod that never ran was replaced. | Compare with the creation of the DaemonSet or the Node | Unsetting `import`, or making Ringlet the default network, would then restart every pod since that time. |
+
+The expected failures are `TestPodThatOvertookRingletRestartsOnANodeThatJoinsAfterTheImport` and `TestPodThatOvertookAReplacedRingletPodRestarts`. Their control is `TestPodThatOvertookRingletRestarts`.

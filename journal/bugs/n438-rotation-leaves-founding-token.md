@@ -12,4 +12,4 @@
 
 **What remains.** `keygen` on a machine without a running daemon sees what it sees before a first installation, so it writes a token. The runbook therefore still says to delete one.
 
-**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey` and `TestKeygenOnAMemberWritesNoToken`.
+**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey` and `TestKeygenOnAMemberWritesNoToken`. `TestRotationLeavesNoTokenOfAKeygenWithoutADaemon` is the expected failure of what remains.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAnnotationIsRefusedWhileNoPoolIsDeclared`, and the step "declaration" of `TestNamespacesAndPodsUseTheChartsPools`.
 
-**Cost.** One more watch per node in a cluster without pools. Such a cluster must start pods without the API server, so a node that has not seen the annotation, and cannot ask, still gives a default address.
+**Cost.** One more watch per node in a cluster without pools.
+
+**Open.** Such a cluster must start pods without the API server, so a node that has not seen the annotation, and cannot ask, still gives a default address. That node sees the same with and without the annotation, so any fix stops every start during an outage. The expected failure is `TestAnnotationDuringAnOutageYieldsNoDefaultAddress`.

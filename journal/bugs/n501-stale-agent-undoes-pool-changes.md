@@ -10,4 +10,6 @@
 
 **Test.** `TestStaleNodeChangesNoPool` and `TestPoolRemoveRefusesAPoolThatTheChartMayDeclare`.
 
-**Cost.** `pool remove` on a node needs the API server. A plan change still carries no version of the declaration, so an agent that is paused between its read and the daemon's proposal can apply one outdated change.
+**Cost.** `pool remove` on a node needs the API server.
+
+**Open.** A plan change carries no version of the declaration, so an agent that is paused between its read and the daemon's proposal can apply outdated changes. Another read only moves that window. The fix is a precondition on the plan's revision in `pool add`, which has not been built. The expected failure is `TestPausedAgentAddsNoWithdrawnPool`.

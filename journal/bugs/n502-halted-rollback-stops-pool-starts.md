@@ -6,8 +6,8 @@
 
 **Cause.** Helm deleted the ConfigMap `ringlet-pools`, and the agents read its absence as an empty list.
 
-**Fix.** Helm keeps the ConfigMap and the two roles with which the agents read the policy. An absent ConfigMap is an error that changes nothing. A rollback to a revision that has the value `pools` still applies that value at once, because a withdrawal of access must not wait for a rollout.
+**Fix.** Helm keeps the ConfigMap and the two roles with which the agents read the policy. An absent ConfigMap is an error that changes nothing. A rollback to a revision that has the value `pools` still applies that value at once, because a withdrawal of access must not wait for a rollout. That includes `pools: []`: the pools' namespaces are then refused, as they would be under this release's pods after a complete rollout of that value.
 
-**Test.** `TestAbsentConfigMapDeclaresNothing`, and the halted rollback of `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback`, which starts a pod in a pool.
+**Test.** `TestAbsentConfigMapDeclaresNothing`, `TestEmptyDeclarationsWithdrawOnlyTheAccessToPools`, and the halted rollback of `TestSingleNodeSurvivesAHaltedFirstUpgradeAndAHaltedRollback`, which starts a pod in a pool.
 
 **Cost.** Five objects outlast the release. Helm 3 does not adopt a kept object in a rollback ([N373](n373-helm-3-kept-role.md)), so there the way back from an earlier chart is `helm upgrade`.
