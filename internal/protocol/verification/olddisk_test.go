@@ -137,7 +137,8 @@ func TestUnconfirmedHostKeepsItsAllocationsWhenAnOldDiskTakesItsAddress(t *testi
 }
 
 // restoreFirstSite restores site a from images that predate site b, and returns an error if one of them is confirmed.
-func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
+// Site b is cut off for cutDuration after the boot.
+func restoreFirstSite(t *testing.T, hasRemoteSeed bool, cutDuration time.Duration) error {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{InterSiteDelay: 300 * time.Millisecond}, 3)
 	var images []disk.Image
 	for _, host := range sites[0] {
@@ -152,6 +153,10 @@ func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
 		host.CutPower()
 	}
 	cluster.RunFor(time.Minute)
+	if cutDuration > 0 {
+		cluster.IsolateSite("b")
+		cluster.AfterFunc(cutDuration, cluster.Heal)
+	}
 	for index, host := range sites[0] {
 		if hasRemoteSeed {
 			host.Config.Seeds = []string{sites[0][0].Config.Endpoint, remote[0].Config.Endpoint}
@@ -167,9 +172,10 @@ func restoreFirstSite(t *testing.T, hasRemoteSeed bool) error {
 }
 
 func TestRestoredHostsWaitForASeedThatTheirDisksLack(t *testing.T) {
-	require.NoError(t, restoreFirstSite(t, true))
+	require.NoError(t, restoreFirstSite(t, true, 0))
+	require.NoError(t, restoreFirstSite(t, true, 2*time.Second), "no connection shows that the seed runs")
 }
 
 func TestRestoredHostsWaitForASiteThatNeitherTheirDisksNorTheirSeedsName(t *testing.T) {
-	knownbug.ExpectFailure(t, "N125", restoreFirstSite(t, false), "the restored hosts have confirmed each other")
+	knownbug.ExpectFailure(t, "N125", restoreFirstSite(t, false, 0), "the restored hosts have confirmed each other")
 }

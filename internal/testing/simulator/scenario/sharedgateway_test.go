@@ -103,7 +103,7 @@ func TestSharedGatewayStaysUnusedAfterAnEarlyUnreserve(t *testing.T) {
 		s.InterceptMessage = dropClaimRequests
 		hosts[0].ReleaseAll()
 		reservation, _ := hosts[0].Node.Replica.Plan().LookupReservation(gateway)
-		hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait()
+		s.Error(hosts[0].ChangePlan(block.Change{Unreserved: reservation.Prefix}).Wait().Err, "another host still has the gateway")
 		s.RunFor(time.Second)
 		s.Error(hosts[0].AllocateIn(block.NewSpan(gateway, gateway+1)).Wait().Err)
 		hosts[1].Kernel.HostAddresses.Remove(gateway)
