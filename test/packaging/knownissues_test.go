@@ -2,6 +2,7 @@ package packaging
 
 import (
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -60,4 +61,9 @@ func TestEveryExpectedFailureHasARecordAndIsInTheManual(t *testing.T) {
 		assertBugHasRecord(t, id)
 		assert.True(t, regexp.MustCompile(`\b`+id+`\b`).MatchString(manual), "neither known-issues.md, safety.md nor limits.md names %s", id)
 	}
+}
+
+func TestREADMEListsExactlyTheBugsWithAnExpectedFailure(t *testing.T) {
+	listed := listMatches(t, `\b([KN]\d+)\b`, readFile(t, getSourcePath(t, "README.md")))
+	require.ElementsMatch(t, slices.Collect(maps.Keys(collectExpectedFailures(t))), listed)
 }
