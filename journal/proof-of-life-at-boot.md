@@ -39,6 +39,6 @@ Simulated time from the daemon's start to the first address, three seeds each.
 | 3 hosts, of which one is paused | 1.0 s | 1.0, 7.0 and 8.0 s |
 | One host behind a round trip of 2 s (one seed) | 5 s, unconfirmed | 12.0 s, confirmed |
 
-A host whose only peers in reach are paused, have failed disks or refuse it now serves nothing until one answers or is gone, or an operator runs `confirm-state`. The rule itself sends no frame.
+A host whose only peers in reach are paused, have failed disks or refuse it now serves nothing until one answers or is gone, or an operator runs `confirm-state`. A refusal [outlasts the peer's silence](bugs/n610-refusal-forgotten.md), and can [block a small site's recovery](bugs/n606-another-key-blocks-recovery.md).
 
 `model/identity/boot.pml` has the rule as `await_live_peer`, for one peer. It does not model the exceptions in the table.

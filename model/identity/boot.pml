@@ -13,7 +13,7 @@
 mtype = { duplicate, original_displaced };
 mtype = { allocated_cut_off, state_confirmed, clone_rejoined, stale_detected };
 mtype = {
-  wait_for_peers, await_live_peer, block_after_long_downtime, measure_downtime_again, compare_disk_serial, grant_only_confirmed,
+  wait_for_peers, await_live_peer, remember_refusal, block_after_long_downtime, measure_downtime_again, compare_disk_serial, grant_only_confirmed,
   challenge_linked_incarnation, keep_serving_incarnation
 };
 mtype = { off, verifying, unconfirmed, provisional, confirmed, replaced };
@@ -76,10 +76,13 @@ active [2] proctype machine() {
   /* The waiting period ends. A peer in reach has accepted a connection before that. A clock that is still wrong is undetectable. */
   :: d_step { phase[_pid] == verifying && (is_split[_pid] || is_delayed[_pid] || !IS_ENFORCED(wait_for_peers)) && (ALLOWS_UNDETECTABLE || !has_wrong_clock[_pid]) ->
     if
-    :: is_delayed[_pid] && !is_split[_pid] && IS_ENFORCED(await_live_peer) -> phase[_pid] = unconfirmed
+    :: is_delayed[_pid] && !is_split[_pid] && IS_ENFORCED(await_live_peer) ->
+      phase[_pid] = unconfirmed; is_recent[_pid] = is_recent[_pid] && !IS_ENFORCED(remember_refusal)
     :: else -> phase[_pid] = (is_recent[_pid] || !IS_ENFORCED(block_after_long_downtime) -> provisional : unconfirmed)
     fi
   }
+  /* The peer falls silent. If it was only slow, that equals a boot during the split, which is undetectable. */
+  :: d_step { phase[_pid] == unconfirmed && is_recent[_pid] && is_split[_pid] && (ALLOWS_UNDETECTABLE || !has_wrong_clock[_pid]) -> phase[_pid] = provisional }
   /* The handshake with the peer, then the comparison of replicas. */
   :: d_step { IS_RUNNING(_pid) && phase[_pid] != confirmed && !is_split[_pid] && !is_delayed[_pid] ->
     if

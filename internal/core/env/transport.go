@@ -8,6 +8,9 @@ import (
 // ErrUnknownKey is the cause of a link's failure if either host does not accept the other's key.
 var ErrUnknownKey = errors.New("the peer uses a different cluster key; give both hosts the same --key-file")
 
+// ErrNoDaemon is the cause of a dial's failure if the endpoint's machine answers that the port is closed.
+var ErrNoDaemon = errors.New("no daemon listens there")
+
 // LinkID identifies one connection attempt. It is never zero and never reused
 // within a process.
 type LinkID uint64

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -256,11 +257,14 @@ func (t *Transport) sendHeartbeats() {
 	}
 }
 
-// explainFailure names the cause of a TLS alert. In TLS 1.3 a client learns that
+// explainFailure marks a closed port, and names the cause of a TLS alert. In TLS 1.3 a client learns that
 // the server refused its certificate only from such an alert.
 func explainFailure(err error) error {
 	if operation := new(net.OpError); errors.As(err, &operation) && operation.Op == "remote error" {
 		return fmt.Errorf("%w (%w)", clusterkey.ErrUnknownKey, err)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("%w (%w)", err, env.ErrNoDaemon)
 	}
 	return err
 }

@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -253,6 +255,19 @@ func TestEitherEndRefusesAnUnknownKey(t *testing.T) {
 		require.ErrorIs(t, event.cause, clusterkey.ErrUnknownKey)
 		require.Empty(t, server.callbacks)
 	}
+}
+
+func TestDialOfAClosedPortReportsNoDaemon(t *testing.T) {
+	client := startHost(t, "127.0.0.1", skipSync, oldKey)
+	// A socket that is bound but does not listen keeps other processes from the port.
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer syscall.Close(socket)
+	require.NoError(t, syscall.Bind(socket, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	address, err := syscall.Getsockname(socket)
+	require.NoError(t, err)
+	client.Dial(fmt.Sprint("127.0.0.1:", address.(*syscall.SockaddrInet4).Port), env.DialTimeout)
+	require.ErrorIs(t, client.receiveEvent().cause, env.ErrNoDaemon)
 }
 
 func TestRotationKeepsLinksUntilTheirKeyIsRemoved(t *testing.T) {

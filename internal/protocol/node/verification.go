@@ -17,7 +17,7 @@ func (n *Node) ConfirmState() error {
 	if n.State() == Stale {
 		return errors.New(n.ExplainState())
 	}
-	n.Verifier.Confirm()
+	n.Verifier.ConfirmByOperator()
 	return nil
 }
 

@@ -46,6 +46,8 @@ type witnessAnswer struct {
 	IsRefused bool `cbor:"6,keyasint,omitempty"`
 	// HasJustBooted means that the witness's machine has been up for under MaxSpreadDuration.
 	HasJustBooted bool `cbor:"7,keyasint,omitempty"`
+	// OperatorValidity is the time for which an operator's confirmation still shows that the witness is current.
+	OperatorValidity time.Duration `cbor:"8,keyasint,omitempty"`
 }
 
 // ConnectNetwork lets the verifier ask its witnesses, and answer as one. network must
@@ -83,6 +85,7 @@ func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) erro
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		QueryID: request.QueryID, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
 		IsRingBusy: v.activity.isBusy(v.environment), IsRefused: v.isRefused(), HasJustBooted: v.measureUptime() < MaxSpreadDuration,
+		OperatorValidity: v.getOperatorValidity(),
 	})
 	return nil
 }
@@ -99,13 +102,16 @@ func (v *Verifier) handleAnswer(from hostid.Node, answer *witnessAnswer) error {
 func (v *Verifier) recordAnswer(known *witness, answer *witnessAnswer) {
 	known.hasAnswered, known.isConfirmed = true, known.isConfirmed || answer.IsConfirmed
 	known.isRefused = answer.IsRefused
+	v.wasRefused = v.wasRefused || known.isRefused
 	v.hasBusyWitness = v.hasBusyWitness || answer.IsRingBusy
 	v.hasRunningWitness = v.hasRunningWitness || !answer.HasJustBooted
 	v.mergeVoterAges(answer)
 	v.updatePhase()
 }
 
+// mergeVoterAges also merges an operator's confirmation, which stands for the voters.
 func (v *Verifier) mergeVoterAges(answer *witnessAnswer) {
+	v.extendOperatorValidity(answer.OperatorValidity)
 	for voter, age := range answer.VoterAges {
 		reachedAt := v.environment.Now() - min(max(age, 0), maxVoterAge)
 		if previous, found := v.voterReachedAt[voter]; !found || reachedAt > previous {

@@ -1,7 +1,9 @@
 package verification_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -23,25 +26,134 @@ func TestRecentImageThatItsPeersRefuseNeverServes(t *testing.T) {
 	t.Parallel()
 	// Two restored hosts of three are a majority of the voters.
 	for restoredCount := 1; restoredCount <= 2; restoredCount++ {
-		cluster, hosts := startCluster(t, 3)
+		cluster, hosts := restoreRefusedImage(t, restoredCount)
 		restored := hosts[:restoredCount]
-		for _, host := range restored[1:] {
-			host.CutPower()
-		}
-		image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
-		for _, host := range restored {
-			host.Machine.Key = "before the rotation"
-		}
-		hosts[0].RestoreDisk(image)
-		for _, host := range restored[1:] {
-			host.Start()
-		}
 		requireUnconfirmedFor(t, cluster, hosts[0], 5*time.Minute)
 		require.ErrorContains(t, hosts[0].AllocateNext().Wait().Err, "refuses its key")
 		for _, host := range restored {
 			host.Machine.Key = ""
 		}
 		requireStaleBeforeServing(t, cluster, hosts[0])
+	}
+}
+
+// restoreRefusedImage boots the first restoredCount of three hosts with a key that the others refuse. The first has an image.
+func restoreRefusedImage(t *testing.T, restoredCount int) (*simulator.Cluster, []*simulator.Host) {
+	cluster, hosts := startCluster(t, 3)
+	for _, host := range hosts[1:restoredCount] {
+		host.CutPower()
+	}
+	image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
+	for _, host := range hosts[:restoredCount] {
+		host.Machine.Key = "before the rotation"
+	}
+	hosts[0].RestoreDisk(image)
+	for _, host := range hosts[1:restoredCount] {
+		host.Start()
+	}
+	return cluster, hosts
+}
+
+func TestRefusalOutlastsAPauseAndACut(t *testing.T) {
+	t.Parallel()
+	for restoredCount := 1; restoredCount <= 2; restoredCount++ {
+		cluster, hosts := restoreRefusedImage(t, restoredCount)
+		requireUnconfirmedFor(t, cluster, hosts[0], 10*time.Second)
+		for _, host := range hosts[:restoredCount] {
+			host.Pause()
+		}
+		cluster.RunFor(time.Minute)
+		for _, host := range hosts[:restoredCount] {
+			host.Resume()
+		}
+		requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+		hosts[2].Pause()
+		requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+		cluster.Isolate(hosts[:restoredCount]...)
+		requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+	}
+}
+
+func TestRefusedImageStaysUnconfirmedAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := restoreRefusedImage(t, 1)
+	cluster.RunFor(time.Second)
+	hosts[1].Crash()
+	hosts[2].Crash()
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+	hosts[0].Crash()
+	hosts[0].Start()
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+}
+
+func TestRefusalStopsAProvisionalImage(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := restoreRefusedImage(t, 1)
+	cluster.Isolate(hosts[0])
+	hosts[0].Reboot()
+	require.True(t, cluster.RunUntil(2*verification.PeerTimeout, hosts[0].IsServing))
+	cluster.Heal()
+	cluster.RunFor(3 * time.Second)
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+	cluster.Isolate(hosts[0])
+	hosts[0].Crash()
+	hosts[0].Start()
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+}
+
+func TestStalledPeerOutlastsALocalPause(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 2)
+	image := copyBeforeGrants(t, cluster, hosts[0], hosts[1])
+	hosts[1].Pause()
+	hosts[0].RestoreDisk(image)
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+	hosts[0].Pause()
+	cluster.RunFor(time.Minute)
+	hosts[0].Resume()
+	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+}
+
+// rebootBesideAnotherKey reboots every host, and gives the last one another key.
+func rebootBesideAnotherKey(cluster *simulator.Cluster, hosts []*simulator.Host) (countServing func() int) {
+	for _, host := range hosts {
+		host.CutPower()
+	}
+	hosts[len(hosts)-1].Machine.Key = "another key"
+	for _, host := range slices.Backward(hosts) {
+		host.Start()
+	}
+	cluster.RunFor(time.Minute)
+	return func() int {
+		return len(cluster.FilterHosts(func(host *simulator.Host) bool { return host.IsServing() && host.Node.CheckConfirmed() == nil }))
+	}
+}
+
+// Some of the hosts never dial the one that refuses them.
+func TestHostBesideARefusedWitnessIsNotProvisional(t *testing.T) {
+	runForSeeds(t, []int{4}, func(t *testing.T, cluster *simulator.Cluster, hosts []*simulator.Host) {
+		rebootBesideAnotherKey(cluster, hosts)
+		for _, host := range hosts {
+			require.NotEqual(t, verification.Provisional, host.Node.Verifier.Progress().Phase, "%s", host)
+		}
+	})
+}
+
+// The two hosts have the same inputs as the restored majority of TestRecentImageThatItsPeersRefuseNeverServes.
+func TestMajorityRecoversFromAPowerFailureBesideAnotherKey(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 3)
+	rebootBesideAnotherKey(cluster, hosts)
+	knownbug.ExpectFailure(t, "N606", errors.Join(hosts[0].Node.CheckConfirmed(), hosts[1].Node.CheckConfirmed()), "refuses its key")
+}
+
+func TestMajorityRecoversOnceTheRefusingDaemonHasStopped(t *testing.T) {
+	t.Parallel()
+	for _, hostCount := range []int{3, 6, 12} {
+		cluster, hosts := startCluster(t, hostCount)
+		countServing := rebootBesideAnotherKey(cluster, hosts)
+		hosts[hostCount-1].Crash()
+		require.True(t, cluster.RunUntil(30*time.Second, func() bool { return countServing() == hostCount-1 }), "%d hosts", hostCount)
 	}
 }
 

@@ -25,7 +25,7 @@ const (
 // hasCurrentWitnesses reports whether the confirmed witnesses cannot have been cut off for over MaxDowntime.
 // That does not matter to a host that has neither a row nor a range.
 func (v *Verifier) hasCurrentWitnesses() bool {
-	if v.progress.IsRecent || v.hasSeenRecovery || !v.isAdmitted(v.self.Node) || v.hasMajority() {
+	if v.progress.IsRecent || v.hasSeenRecovery || !v.isAdmitted(v.self.Node) || v.getOperatorValidity() > 0 || v.hasMajority() {
 		return true
 	}
 	if v.majorityQueryID == 0 {

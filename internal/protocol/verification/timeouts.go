@@ -72,6 +72,17 @@ func (v *Verifier) isRefused() bool {
 	return found
 }
 
+// blockAllocation treats the downtime of a host that has been refused as unknown. The driver keeps
+// that verdict, so no later silence lets the host allocate, even after a restart.
+func (v *Verifier) blockAllocation() {
+	if v.wasRefused && v.progress.IsRecent {
+		if v.progress.IsRecent = false; v.progress.Phase == Blocked {
+			v.handleChange()
+		}
+	}
+	v.setPhase(Blocked)
+}
+
 // hasElapsed is isDue for a time of clock.
 func (v *Verifier) hasElapsed(deadline time.Duration) bool { return v.isDue(deadline - v.clock.Now()) }
 

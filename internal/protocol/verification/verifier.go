@@ -133,6 +133,10 @@ type Verifier struct {
 	voterReachedAt  map[hostid.Node]time.Duration
 	majorityQueryID uint64
 	hasSeenRecovery bool
+	// operatorValidityEnd, unless 0, is the loop time until which an operator's confirmation replaces a majority.
+	operatorValidityEnd time.Duration
+	// wasRefused means that a running peer has refused this process, or an unconfirmed witness, at some time.
+	wasRefused bool
 	// previousEndpoint is the host's endpoint before the boot, while a clone may run there.
 	previousEndpoint string
 	// formerEndpoint is the first value of previousEndpoint.
@@ -264,6 +268,8 @@ func (v *Verifier) ExplainPhase() string {
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it was down for over %s, and reaches no majority of its site, so its peers may be outdated", MaxDowntime)
 	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
+	case v.progress.Phase == Blocked && v.wasRefused:
+		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because a peer has refused it or its neighbor since its boot")
 	case v.progress.Phase == Blocked:
 		return advice.CauseStateUnconfirmed.Explainf("the host was down for over %s, or for an unknown time, and returns no address until a peer confirms its state", MaxDowntime)
 	default:
@@ -313,6 +319,7 @@ func (v *Verifier) handleSuperseded(clone messaging.Peer) {
 
 func (v *Verifier) updatePhase() {
 	v.recheckDowntime()
+	v.wasRefused = v.wasRefused || v.isRefused()
 	if v.progress.Phase != Confirmed && len(v.overlay.Neighbors()) > 0 {
 		// No event reports a change of the adjacent members, the seeds' addresses or a witness's admission.
 		v.task.ScheduleWithin(requestInterval)
@@ -323,14 +330,16 @@ func (v *Verifier) updatePhase() {
 		if v.hasNewestCount() {
 			v.setPhase(Confirmed)
 		}
+	case v.progress.Phase == Provisional && v.wasRefused:
+		v.blockAllocation()
 	case v.progress.Phase == Provisional || !v.hasElapsed(v.startedAt+PeerTimeout):
 	case v.progress.Phase == Pending && !v.awaitsProbe() && v.awaitsOnlyASecondWitness():
-	case v.progress.IsRecent && !v.awaitsProbe() && v.hasTimedOut(v.startedAt, PeerTimeout, awaitedWithoutWitness):
+	case v.progress.IsRecent && !v.wasRefused && !v.awaitsProbe() && v.hasTimedOut(v.startedAt, PeerTimeout, awaitedWithoutWitness):
 		v.setPhase(Provisional)
 	case v.progress.Phase == Pending && v.isConnecting():
 		v.task.ScheduleWithin(requestInterval)
 	default:
-		v.setPhase(Blocked)
+		v.blockAllocation()
 	}
 }
 

@@ -45,6 +45,11 @@ func (h *Host) SetClockOffset(offset time.Duration) { h.boot.clockOffset = offse
 func (h *Host) saveProgress(progress verification.Progress) {
 	if progress.Phase.AllowsAllocation() {
 		h.boot.progress = &progress
+	} else if !progress.IsRecent {
+		// The daemon's file long-downtime has this effect.
+		if h.boot.lastAlive = (time.Time{}); h.boot.progress != nil {
+			h.boot.progress.IsRecent = false
+		}
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
-	"ringlet/internal/protocol/overlay/expiring"
 )
 
 // Events is how the Table calls the components above it.
@@ -61,7 +60,7 @@ func NewTable(host *Host, transport env.Transport, events Events) *Table {
 		Host: host, Transport: transport, Problems: &ProblemLog{environment: host.Environment}, events: events,
 		ByID: make(map[env.LinkID]*Link), dialTimeouts: newDialTimeouts(host.Environment),
 	}
-	t.failures = expiring.NewCache[string, failedPeer](host.Environment, failureRetention)
+	t.failures, t.recheck = make(map[string]failedPeer), env.NewTask(host.Environment, t.recheckFailures)
 	t.expiry = env.NewTask(host.Environment, t.expireLinks)
 	return t
 }
@@ -96,7 +95,7 @@ func (t *Table) DialLink(endpoint string, node hostid.Node, reason Purpose, hand
 		if err != nil {
 			t.recordLinkFailure(dialed, reply, err)
 		} else {
-			t.failures.RemoveKey(endpoint)
+			delete(t.failures, endpoint)
 		}
 		if node != 0 && errors.Is(err, env.ErrUnknownKey) {
 			t.Problems.RecordProblem(endpoint, memberKeyError{err})

@@ -3,6 +3,7 @@ package network
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 // Causes passed to env.LinkHandler.HandleLinkDown.
 var (
-	ErrRefused   = errors.New("connection refused")
+	ErrRefused   = fmt.Errorf("connection refused (%w)", env.ErrNoDaemon)
 	ErrReset     = errors.New("connection closed by the peer")
 	ErrTimeout   = errors.New("connection timed out")
 	ErrWrongKey  = env.ErrUnknownKey
