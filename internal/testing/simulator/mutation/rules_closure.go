@@ -22,7 +22,7 @@ var closureMutations = []Mutation{
 		Edit{"protocol/membership/domain.go", " || t.replica.IsClosed(message.Domain)", ""}),
 	removeTestedRule("survivor-drops-its-addresses", lockTests,
 		Edit{"protocol/ownership/adopt.go", "unusable.AndNot(&o.collectInherited().Bitmap)", ""}),
-	removeRule("closed-export-proves-stale-state",
+	removeTestedRule("closed-export-proves-stale-state", Test{"internal/testing/simulator/scenario", "TestExportOfAClosedIdentity"},
 		Edit{"protocol/membership/survivor.go", "k.exports.listPending()})", "nil})"}),
 	removeRule("adopt-locked-range",
 		Edit{"protocol/ownership/adopt.go", " || o.isLocked(record.Register) {", " {"}),

@@ -1,11 +1,13 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/testing/simulator"
 )
@@ -51,20 +53,34 @@ func TestSettlingDecidesAPendingExport(t *testing.T) {
 	})
 }
 
-// A survivor's export is stored by voters that do not know of the closure, and that decide it in an epoch.
+// A survivor's export is stored by voters that do not know of the closure. At version 5 they publish it in an epoch,
+// which reaches the survivor after the closure. At version 6 they withhold it.
 func TestExportOfAClosedIdentityIsNoProofOfAnOldDisk(t *testing.T) {
-	runWithTransferDriver(t, 4, 3, func(d *transferDriver) {
-		survivor := d.a[3]
-		d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "writeAcknowledgement" }
-		d.True(d.transferSpan(survivor, d.b[1], selectSpan(survivor, 0)))
-		d.RunFor(time.Second)
-		d.separateGroups(d.a[:3])
-		d.shouldDrop = nil
-		d.Equal([]string{"a"}, d.b[0].CloseUnreachableDomains().Wait().Result.ClosedSites)
-		d.RunFor(settleTime)
-		d.Heal()
-		d.NoError(d.b[0].Recover().Wait().Err)
-	})
+	t.Parallel()
+	for _, version := range []replica.Version{replica.Version5, replica.MaxVersion} {
+		t.Run(fmt.Sprintf("version %d", version), func(t *testing.T) {
+			runAtVersion(t, version, 4, 3, func(d *transferDriver) {
+				survivor, closedID, span := d.a[3], d.a[3].ID(), selectSpan(d.a[3], 0)
+				hasExport := func(observer *host) bool {
+					record := observer.Node.Replica.Ring().Lookup(span.First)
+					return record.Author == closedID && record.Owner == d.b[1].ID()
+				}
+				d.shouldDrop = func(message *simulator.Message) bool { return message.Type == "writeAcknowledgement" }
+				d.True(d.transferSpan(survivor, d.b[1], span))
+				d.RunFor(time.Second)
+				d.separateGroups(d.a[:3])
+				d.shouldDrop = nil
+				d.Equal([]string{"a"}, d.b[0].CloseUnreachableDomains().Wait().Result.ClosedSites)
+				d.RunFor(settleTime)
+				d.Equal(version == replica.Version5, hasExport(d.a[0]))
+				d.False(hasExport(survivor))
+				d.Heal()
+				d.RunFor(settleTime)
+				d.Empty(survivor.Node.Membership.StaleReason())
+				d.NoError(d.b[0].Recover().Wait().Err)
+			})
+		})
+	}
 }
 
 // recoverWithIdentities runs recover in site b, with an inventory that lists each stopped host by its identity.
