@@ -10,6 +10,6 @@
 
 **Test.** `TestTunnelCoexistsWithOtherProgramsRules`.
 
-**Cost.** After a rollback, 6a547762 uses the new rule but cannot delete it.
+**Cost.** See N616 for a rollback.
 
 **Remainder.** A rule with a priority below 82 still comes first. `wg-quick` with a default route adds its rules before all that exist.

@@ -12,4 +12,4 @@
 
 **Rejected.** A source rule for every pair would add requests under the kernel's global lock to each start.
 
-**Cost.** One dump and two requests for each family of such a later interface. The first pair's replies then ignore the `mtu` of its configured routes.
+**Cost.** One dump and two requests for each family of such a later interface. The first pair's replies to that interface's destinations (N617) then ignore the `mtu` of its configured routes.

@@ -2,6 +2,7 @@ package containers
 
 import (
 	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
@@ -20,6 +22,18 @@ import (
 func countPackets(namespace netnstest.Namespace, match string) (listCounter func() string) {
 	namespace.Run("nft", "add table ip counting { chain arrived { type filter hook prerouting priority raw; "+match+" counter; }; }")
 	return func() string { return namespace.Run("nft", "list table ip counting") }
+}
+
+// sendInvalidPacket sends an echo reply without a request. Like a FIN without a conntrack entry, it has the state INVALID.
+func sendInvalidPacket(t *testing.T, namespace netnstest.Namespace, destination string) {
+	runInNamespace(t, namespace, func() error {
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_ICMP)
+		if err != nil {
+			return err
+		}
+		echoReply := []byte{0, 0, 0xff, 0xff, 0, 0, 0, 0}
+		return errors.Join(unix.Sendto(socket, echoReply, 0, &unix.SockaddrInet4{Addr: [4]byte(net.ParseIP(destination).To4())}), unix.Close(socket))
+	})
 }
 
 func TestTunnelAcceptsMembersOnTheInterfaceOfTheAdvertisedAddress(t *testing.T) {
@@ -48,6 +62,14 @@ func TestRoutedReplyKeepsItsSourceAndTimeToLive(t *testing.T) {
 		require.Equal(t, remote.containerAddresses[0], waitForExchange(t, remote.container, server, serverAddress))
 		assert.Contains(t, listCounter(), "packets 0 ")
 		require.Equal(t, serverAddress, waitForExchange(t, server, remote.container, remote.containerAddresses[0]))
+
+		t.Log("a datagram from another network of the host takes the advertised address")
+		client := createMachine(t, "client", ipv4Racks[0]+"98")
+		gateway.namespace.Run("sh", "-ec", `ip link add docker0 up type veth peer name inner netns $0
+			ip address add 172.17.0.1/16 dev docker0`, client.Path)
+		client.Run("sh", "-ec", `ip link set inner up; ip address add 172.17.0.2/16 dev inner
+			ip route add $0 via 172.17.0.1`, fleetBlock)
+		require.Equal(t, gateway.address, waitForExchange(t, client, remote.container, remote.containerAddresses[0]))
 	})
 }
 
@@ -81,16 +103,16 @@ func TestTunnelCoexistsWithOtherProgramsRules(t *testing.T) {
 		otherAddress := ipv4Racks[0] + "99"
 		other := createMachine(t, "other", otherAddress)
 		listCounter := countPackets(other, "ip saddr "+fleetBlock)
-		runInNamespace(t, local.container, func() error {
-			socket, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_ICMP)
-			if err != nil {
-				return err
-			}
-			echoReply := []byte{0, 0, 0xff, 0xff, 0, 0, 0, 0}
-			return errors.Join(unix.Sendto(socket, echoReply, 0, &unix.SockaddrInet4{Addr: [4]byte(net.ParseIP(otherAddress).To4())}), unix.Close(socket))
-		})
+		sendInvalidPacket(t, local.container, otherAddress)
 		waitForExchange(t, local.container, other, otherAddress)
 		assert.Contains(t, listCounter(), "packets 0 ")
+
+		t.Log("an invalid packet reaches a member, on the shared link and through the tunnel")
+		for _, member := range hosts[1:3] {
+			listCounter := countPackets(member.namespace, "icmp type echo-reply ip saddr "+local.containerAddresses[0])
+			sendInvalidPacket(t, local.container, member.address)
+			waitUntil(t, "the packet arrives at "+member.address, func() bool { return !strings.Contains(listCounter(), "packets 0 ") })
+		}
 
 		t.Log("the tunnel's addresses return before the audit")
 		for _, family := range []string{"-4", "-6", "-4", "-6"} {
@@ -119,5 +141,34 @@ func TestConnectivityCheckCoversTrafficFromHosts(t *testing.T) {
 			violation = errors.New("the check passes although a host does not reach a container")
 		}
 		knownbug.ExpectFailure(t, "N552", violation, "the check passes")
+	})
+}
+
+func TestRoutedClientReceivesTheFINOfAnUntrackedConnection(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		local := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")[0]
+		client, serverAddress := createMachine(t, "client", ipv4Racks[0]+"99"), local.containerAddresses[0]
+		client.Run("ip", "route", "add", fleetBlock, "via", local.address)
+		waitForExchange(t, client, local.container, serverAddress)
+		var listener net.Listener
+		var connection net.Conn
+		runInNamespace(t, local.container, func() (err error) {
+			listener, err = net.Listen("tcp", serverAddress+":0")
+			return err
+		})
+		runInNamespace(t, client, func() (err error) {
+			connection, err = net.Dial("tcp", listener.Addr().String())
+			return err
+		})
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		runInNamespace(t, local.namespace, func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
+		require.NoError(t, errors.Join(accepted.Close(), listener.Close(), connection.SetDeadline(time.Now().Add(time.Second))))
+		var violation error
+		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			violation = err
+		}
+		require.NoError(t, connection.Close())
+		knownbug.ExpectFailure(t, "N615", violation, "i/o timeout")
 	})
 }

@@ -149,6 +149,14 @@ func TestUpgradeFromTheLatestReleaseLosesNoPacket(t *testing.T) {
 			local.restartWithFlags("--install-routes", "auto")
 		}
 		requireNoLoss()
+
+		t.Log("after a rollback, the release can remove the tunnel")
+		local := hosts[0]
+		local.restartWithFlags("--install-routes", "vxlan")
+		waitUntil(t, "the tunnel has a routing rule", func() bool { return strings.Contains(local.namespace.Run("ip", "rule"), "lookup 83") })
+		local.arguments[slices.Index(local.arguments, currentPath)] = releasedPath
+		local.restartWithFlags("--install-routes", "all")
+		waitUntil(t, "the tunnel's rules are gone", func() bool { return !strings.Contains(local.namespace.Run("nft", "list tables"), "ringlet_vxlan") })
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/platform/rtnetlink"
 	"ringlet/internal/platform/sysctl"
 )
 
@@ -89,6 +90,10 @@ func (f family) buildInvalidChains(blocks []netip.Prefix, unrouted, excluded, un
 	for _, set := range []addressSet{unrouted, excluded, unmasqueraded} {
 		f.addSetRule(source, f.sourceOffset, set, returnVerdict)
 	}
+	// A member has a route to the container, so the packet can belong to its untranslated connection.
+	destination.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, rtnetlink.TunnelName), returnVerdict)
+	loadMark := &expr.Meta{Key: expr.MetaKeyMARK, Register: 1}
+	destination.addRule(compareMasked(loadMark, encodeWord(rtnetlink.HostRouteMark), expr.CmpOpNeq, encodeWord(0)), returnVerdict)
 	f.addSetRule(destination, f.destinationOffset, excluded, dropVerdict)
 	for _, block := range blocks {
 		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), newGoto(destination))

@@ -30,6 +30,8 @@ type Tunnel struct {
 	Unmasqueraded []netip.Prefix
 	// Uplinks lead to or from other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
+	// DefaultInterfaces have a default route. On them and on Uplinks, the network can route replies to containers.
+	DefaultInterfaces []string
 	// RoutesDirectly means that a route to a peer can have a gateway: a member's address, or one of NextHopPrefix.
 	RoutesDirectly bool
 	NextHopPrefix  netip.Prefix
@@ -273,13 +275,18 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	}
 	// The network can route an unmasqueraded container's replies through this host, which has not seen the request.
 	// Conntrack takes such a UDP datagram, or a TCP segment without SYN, for the start of a connection.
+	// A packet from another interface, such as a local bridge, starts one: peers may have no route to its source.
 	const tcpFlagsOffset, synFlag = 13, 2
 	loadFlags := &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: tcpFlagsOffset, Len: 1}
 	lacksSYN := slices.Concat(matchProtocol(unix.IPPROTO_TCP), compareMasked(loadFlags, []byte{synFlag}, expr.CmpOpEq, []byte{0}))
+	externalInterfaces := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tunnel.Uplinks, tunnel.DefaultInterfaces))))
 	for _, prefix := range f.selectPrefixes(tunnel.listUnmasqueradedPrefixes()) {
-		isRouted := slices.Concat(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), matchStatus(destinationNATStatus, false))
-		source.addRule(slices.Concat(isRouted, matchProtocol(unix.IPPROTO_UDP)), returnVerdict)
-		source.addRule(slices.Concat(isRouted, lacksSYN), returnVerdict)
+		for _, name := range externalInterfaces {
+			isRouted := slices.Concat(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name),
+				f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), matchStatus(destinationNATStatus, false))
+			source.addRule(slices.Concat(isRouted, matchProtocol(unix.IPPROTO_UDP)), returnVerdict)
+			source.addRule(slices.Concat(isRouted, lacksSYN), returnVerdict)
+		}
 	}
 	source.addRule(takeHostAddress)
 	return source

@@ -29,13 +29,15 @@ const (
 	TunnelNamePrefix = "ringlet"
 	// NetworkIdentifier is the VNI.
 	NetworkIdentifier = 82
-	// HostRouteMark is the bit of the packet mark that SetSourceRules requires. kube-proxy, portmap, Calico and Cilium use
-	// others.
-	HostRouteMark = 0x40
+	// HostRouteMark is the bit of the packet mark that SetSourceRules requires.
+	HostRouteMark = rtnetlink.HostRouteMark
 	// minTunnelMTU is the MTU below which the kernel disables IPv6 on an interface.
 	minTunnelMTU = 1280
 	// sourceRulePriority precedes the rules of VPNs, such as Tailscale's from 5210, and that of the main table.
 	sourceRulePriority = 82
+	// sourceRuleProtocol differs from Protocol so that commit 6a547762 ignores the rules after a rollback.
+	// It would fail to delete them, because it expects another priority.
+	sourceRuleProtocol = 83
 )
 
 var (
@@ -202,7 +204,7 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 	}
 	newRule := func(prefix netip.Prefix) *netlink.Rule {
 		rule := netlink.NewRule()
-		rule.Table, rule.Priority, rule.Protocol = HostTable, sourceRulePriority, Protocol
+		rule.Table, rule.Priority, rule.Protocol = HostTable, sourceRulePriority, sourceRuleProtocol
 		if prefix == hostAddressPrefix {
 			rule.Dst = netipx.PrefixIPNet(prefix)
 		} else {
@@ -213,13 +215,14 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 	var present []netip.Prefix
 	var obsolete []*netlink.Rule
 	for _, rule := range installed {
-		if network := cmp.Or(rule.Src, rule.Dst); rule.Protocol == Protocol && network != nil {
+		isCurrent := rule.Protocol == sourceRuleProtocol && rule.Priority == sourceRulePriority
+		if network := cmp.Or(rule.Src, rule.Dst); (isCurrent || rule.Protocol == Protocol) && network != nil {
 			prefix, _ := netipx.FromStdIPNet(network)
-			if rule.Priority == sourceRulePriority && slices.Contains(sources, prefix) {
+			if isCurrent && slices.Contains(sources, prefix) {
 				present = append(present, prefix)
 			} else {
 				installedRule := newRule(prefix)
-				installedRule.Priority = rule.Priority
+				installedRule.Priority, installedRule.Protocol = rule.Priority, rule.Protocol
 				obsolete = append(obsolete, installedRule)
 			}
 		}

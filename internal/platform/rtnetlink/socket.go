@@ -19,6 +19,10 @@ const DatagramBytes = 32 << 10
 // TunnelName is the interface of the daemon's VXLAN tunnel, whose MTU the plugin ringlet-veth gives to containers.
 const TunnelName = "ringlet0"
 
+// HostRouteMark is the bit of the packet mark on a container's untranslated packet for a member's own address.
+// kube-proxy, portmap, Calico and Cilium use others.
+const HostRouteMark = 0x40
+
 // ErrInterrupted means that the dumped objects changed during the dump.
 var ErrInterrupted = errors.New("the kernel's state changed during the dump")
 

@@ -116,16 +116,13 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 		return err
 	}
 	for _, address := range addresses {
-		takesRoute := slices.ContainsFunc(routes, func(route Route) bool {
-			return !route.IsSkipped && route.isInMainTable() && route.Destination.Addr().Is4() == address.Is4()
-		})
-		if takesRoute && len(takenPriorities) > 0 {
-			if err := p.addReplyRule(index, address, otherRoutes); err != nil {
+		if len(takenPriorities) > 0 {
+			if err := p.addReplyRule(index, address, routes, otherRoutes); err != nil {
 				return err
 			}
 		}
 		if len(takenPriorities) > 0 || !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
-			if err := p.addSourceRule(index, address, sourceTableBase+index); err != nil {
+			if err := p.addSourceRule(index, address, sourceTableBase+index, netip.PrefixFrom(address, 0)); err != nil {
 				return err
 			}
 		}
@@ -140,12 +137,16 @@ func (r *Route) isDefaultFor(address netip.Addr) bool {
 	return r.Destination.Bits() == 0 && r.Destination.Contains(address) && !r.IsSkipped && r.Priority == 0 && r.Table == 0
 }
 
-// addSourceRule sends the packets from address through the interface index. Replies would
+// addSourceRule sends the packets from address to destinations through the interface index. Replies would
 // otherwise follow another interface's default route, and fail a reverse path filter.
-func (p *Pair) addSourceRule(index uint32, address netip.Addr, table uint32) error {
-	route := Route{Destination: netip.PrefixFrom(address, 0), Table: table}
-	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), route.Table).Add(unix.FRA_SRC, address.AsSlice())
-	requests := []rtnetlink.Request{route.newRequest(index), newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule)}
+func (p *Pair) addSourceRule(index uint32, address netip.Addr, table uint32, destinations ...netip.Prefix) error {
+	var requests []rtnetlink.Request
+	for _, destination := range destinations {
+		route := Route{Destination: destination, Table: table}
+		requests = append(requests, route.newRequest(index))
+	}
+	rule := newRuleHeader(getFamily(address), uint8(address.BitLen()), table).Add(unix.FRA_SRC, address.AsSlice())
+	requests = append(requests, newRequest("add the routing rule", unix.RTM_NEWRULE, unix.NLM_F_CREATE, rule))
 	return p.Namespace.Socket.Send(requests...)
 }
 

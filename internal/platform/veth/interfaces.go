@@ -3,6 +3,7 @@ package veth
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -83,10 +84,25 @@ func (p *Pair) findTakenDestinations(routes []mainRoute) map[netip.Prefix]uint32
 
 // addReplyRule keeps the packets from the pair that has the default route, and thus no source rule, on
 // that pair. They would otherwise follow the routes of the interface index, and fail a reverse path filter.
-func (p *Pair) addReplyRule(index uint32, address netip.Addr, otherRoutes []mainRoute) error {
-	everything := netip.PrefixFrom(address, 0).Masked()
-	first := selectPreferredRoutes(otherRoutes)[everything]
+// The rule's table has only the destinations of routes, so the main table still selects every other path.
+func (p *Pair) addReplyRule(index uint32, address netip.Addr, routes []Route, otherRoutes []mainRoute) error {
+	preferred := selectPreferredRoutes(otherRoutes)
+	first := preferred[netip.PrefixFrom(address, 0).Masked()]
 	if first.gateway != GetGateway(address) {
+		return nil
+	}
+	var destinations []netip.Prefix
+	for _, route := range routes {
+		destination := route.Destination.Masked()
+		other, isTaken := preferred[destination]
+		isPreferred := !route.IsSkipped && (!isTaken || route.Priority < other.priority)
+		// The DEL of another later pair deletes its reply rule, and leaves its destination to this pair.
+		canInherit := other.gateway == first.gateway && other.deviceIndex != first.deviceIndex
+		if (isPreferred || canInherit) && route.isInMainTable() && destination.Addr().Is4() == address.Is4() && !slices.Contains(destinations, destination) {
+			destinations = append(destinations, destination)
+		}
+	}
+	if len(destinations) == 0 {
 		return nil
 	}
 	var source netip.Addr
@@ -98,5 +114,5 @@ func (p *Pair) addReplyRule(index uint32, address netip.Addr, otherRoutes []main
 	if err != nil || !source.IsValid() {
 		return err
 	}
-	return p.addSourceRule(first.deviceIndex, source, replyTableBase+index)
+	return p.addSourceRule(first.deviceIndex, source, replyTableBase+index, destinations...)
 }

@@ -11,11 +11,14 @@ import (
 
 // attachInterface adds a pair whose address is 10.blockIndex.0.9, with a default route and one to its block.
 func (f fixture) attachInterface(name string, blockIndex byte) fixture {
+	return f.attachInterfaceAt(name, netip.AddrFrom4([4]byte{10, blockIndex, 0, 9}))
+}
+
+func (f fixture) attachInterfaceAt(name string, address netip.Addr) fixture {
 	pair, err := Open(name, f.container.Path, name)
 	require.NoError(f.t, err)
 	f.t.Cleanup(pair.Close)
 	f.Pair = pair
-	address := netip.AddrFrom4([4]byte{10, blockIndex, 0, 9})
 	f.attachPair([]netip.Addr{address},
 		Route{Destination: netip.MustParsePrefix("0.0.0.0/0"), IsOptional: true},
 		Route{Destination: netip.PrefixFrom(address, 16).Masked(), IsOptional: true})
@@ -34,6 +37,24 @@ func TestFirstInterfaceRepliesToTheBlockOfTheSecond(t *testing.T) {
 	f.attachInterface("eth0", 1)
 	f.attachInterface("eth1", 2)
 	require.NoError(t, f.checkRoute("10.2.0.1 from 10.1.0.9", "eth0"))
+}
+
+func TestFirstInterfaceRepliesToTheBlockOfAFallbackRoute(t *testing.T) {
+	f := newFixture(t)
+	f.attachInterface("eth0", 1)
+	second := f.attachInterface("eth1", 2)
+	f.attachInterfaceAt("eth2", netip.MustParseAddr("10.2.0.10"))
+	second.detachPair()
+	require.NoError(t, f.checkRoute("10.2.0.1 from 10.1.0.9", "eth0"))
+}
+
+func TestFirstInterfaceRepliesToAnInnerNetwork(t *testing.T) {
+	f := newFixture(t)
+	f.attachInterface("eth0", 1)
+	f.attachInterface("eth1", 2)
+	f.runInContainer("ip link add docker0 up type veth peer name inner")
+	f.runInContainer("ip address add 172.17.0.1/16 dev docker0")
+	require.NoError(t, f.checkRoute("172.17.0.2 from 10.1.0.9", "docker0"))
 }
 
 func TestLaterInterfaceLeavesAnInheritedDefaultRoute(t *testing.T) {

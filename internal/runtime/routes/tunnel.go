@@ -39,6 +39,8 @@ type tunnel struct {
 	hostAddress, source netip.Addr
 	// ingressName is the interface that has source, or "". Members' packets can arrive there although none leaves there.
 	ingressName string
+	// defaultInterfaces holds the names of the interfaces of the default routes.
+	defaultInterfaces []string
 	// deviceIndex is 0 while the tunnel is unusable.
 	deviceIndex int
 	// device and rules are what is installed.
@@ -88,6 +90,10 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	if isReload || !t.hostAddress.IsValid() {
 		t.hostAddress, t.source = i.selectHostAddress(added)
 		t.ingressName = i.table.FindIngressInterface(t.source)
+		t.defaultInterfaces = nil
+		for _, uplink := range i.table.ListUplinks(defaultRouteProbes) {
+			t.defaultInterfaces = append(t.defaultInterfaces, uplink.Name)
+		}
 	}
 	// The rules precede the interface, which would otherwise accept any sender.
 	if err := i.updateTunnelRules(added, removed, ownership.HasAllMembers, mayBeDamaged); err != nil {
@@ -214,6 +220,7 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		Masquerades:       i.config.Masquerades,
 		Unmasqueraded:     t.unmasqueraded,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
+		DefaultInterfaces: t.defaultInterfaces,
 		RoutesDirectly:    i.config.Mode == Auto || i.config.Mode == All,
 		NextHopPrefix:     routetable.NextHopPrefix,
 	}
