@@ -6,7 +6,7 @@
 
 **Cause.** An order that is not urgent left a site only for one with a higher mean of free addresses. That mean includes deferred and pinned addresses.
 
-**Fix.** The order of a host whose free addresses are mostly deferred or pinned may also go to any site with more hosts.
+**Fix.** The order of a host whose free addresses are mostly deferred or pinned may also go to a poorer site with more hosts, [if that has enough](n618-replacements-empty-a-poorer-site.md).
 
 **Rejected, not built.** Leaving those addresses out of the mean. A large site that defers everything after a power failure would then look empty, and take the shares of the small sites, which it [cannot give back](n574-deferral-stops-sharing.md).
 

@@ -34,6 +34,12 @@ func TestJoinerGetsAReserveWhileOneHostOfARebootedSiteStaysDown(t *testing.T) {
 	knownbug.ExpectFailure(t, "N574", violation, "has no reserve")
 }
 
+func deferAllAddresses(host *simulator.Host) {
+	host.RunOnLoop("defer all addresses", func() {
+		host.Node.Allocator.SetDeferred(slices.Collect(host.Node.Allocator.CopySpace().Owned.Spans()))
+	})
+}
+
 func TestSmallSiteReplacesItsDeferredAddresses(t *testing.T) {
 	for _, siteSizes := range [][]int{{4, 1}, {4, 2}, {4, 3}} {
 		cluster := refilltest.StartCluster(t, "10.32.0.0/20", siteSizes...)
@@ -42,9 +48,7 @@ func TestSmallSiteReplacesItsDeferredAddresses(t *testing.T) {
 		cluster.RunFor(time.Minute)
 		smallSite := cluster.Hosts[siteSizes[0]:]
 		for _, host := range smallSite {
-			host.RunOnLoop("defer all addresses", func() {
-				host.Node.Allocator.SetDeferred(slices.Collect(host.Node.Allocator.CopySpace().Owned.Spans()))
-			})
+			deferAllAddresses(host)
 		}
 		cluster.RunFor(time.Minute)
 		for _, host := range smallSite {
@@ -52,6 +56,28 @@ func TestSmallSiteReplacesItsDeferredAddresses(t *testing.T) {
 		}
 		refilltest.RequireQuiescence(t, cluster)
 	}
+}
+
+func TestReplacementsDoNotEmptyAPoorerSite(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/21", 6, 1, 1, 1, 1, 1, 1)
+	largeSite, smallSites := cluster.Hosts[:6], cluster.Hosts[6:]
+	countLargeSiteFree := func() (count int) {
+		for _, host := range largeSite {
+			count += refilltest.CountFree(host)
+		}
+		return count
+	}
+	for _, host := range largeSite {
+		require.Equal(t, 100, host.AllocateMany(100))
+	}
+	cluster.RunFor(time.Minute)
+	initialCount := countLargeSiteFree()
+	for _, host := range smallSites {
+		deferAllAddresses(host)
+		cluster.RunFor(5 * time.Second)
+	}
+	refilltest.RequireQuiescence(t, cluster)
+	require.GreaterOrEqual(t, countLargeSiteFree(), initialCount*3/4)
 }
 
 func TestDeferralEndsWhileAnotherSiteKeepsChanging(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 	"ringlet/internal/protocol/refill/transfer"
 )
 
+// minLenderFreeCount is the free count from which one host's replacement reserve is a small part of a site's.
+const minLenderFreeCount = 8 * maxStallWatermark
+
 // sourceTables holds all that a matchmaker knows.
 type sourceTables struct {
 	// hosts and leaves are below the matchmaker in its own domain, and foreign holds the spokes below it.
@@ -142,9 +145,13 @@ func (t *sourceTables) selectParent(requested order) *source {
 }
 
 // mayTakeSpare reports whether demand that is not urgent may take the spare addresses of the site other. That must
-// have more free ones per host than own. For a replacement it may instead have more hosts, which barely lose by it.
+// have more free ones per host than own. For a replacement, over half as many suffice if other has more hosts
+// and minLenderFreeCount, because own cannot return the addresses while its deferral lasts.
 func (o order) mayTakeSpare(other, own inventory) bool {
-	return other.computeMeanFree() > own.computeMeanFree() || (o.IsReplacement && other.HostCount > own.HostCount)
+	if o.IsReplacement && other.HostCount > own.HostCount && other.FreeCount/linkCount >= minLenderFreeCount {
+		return other.computeMeanFree() > own.computeMeanFree()/2
+	}
+	return other.computeMeanFree() > own.computeMeanFree()
 }
 
 // drawInScope draws from the nearest table that requested may use, and that has a source with a positive count.

@@ -60,3 +60,9 @@ func TestFragmentedSiteIsSelectedOnlyForARequiredCount(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementLeavesTheLenderHalfOfTheOwnMean(t *testing.T) {
+	own, replacement := inventory{HostCount: 1, FreeCount: 400}, order{IsReplacement: true}
+	require.True(t, replacement.mayTakeSpare(inventory{HostCount: 100, FreeCount: 100 * 201}, own))
+	require.False(t, replacement.mayTakeSpare(inventory{HostCount: 100, FreeCount: 100 * 200}, own))
+}
