@@ -143,7 +143,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 // updateLastResort returns the loop time at which it must run again.
 func (r *requester) updateLastResort(need shortage) time.Duration {
 	delay := lastResortDelay
-	if slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.isAnswered && sent.exportCount > 0 }) {
+	if r.countLastResortWaiters(need) <= 0 {
 		delay = maxLastResortDelay
 	}
 	wasLastResort := r.isLastResort
@@ -155,6 +155,21 @@ func (r *requester) updateLastResort(need shortage) time.Duration {
 		return env.DistantFuture
 	}
 	return r.host.Now() + delay - need.longestWait
+}
+
+// countLastResortWaiters returns how many waiters a last resort may order for. Until maxLastResortDelay, all wait
+// for an ordinary export. That of a last resort shows that there is no other address, so only its own count waits.
+func (r *requester) countLastResortWaiters(need shortage) int {
+	count := need.waiterCount
+	for _, sent := range r.orders {
+		if need.longestWait < maxLastResortDelay && sent.isAnswered && sent.exportCount > 0 {
+			if !sent.isLastResort {
+				return 0
+			}
+			count -= max(sent.exportCount, sent.countAwaited())
+		}
+	}
+	return count
 }
 
 func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
@@ -196,7 +211,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		sized.HasWaiters, sized.IsLastResort = need.waiterCount > 0, r.isLastResort
 	}
 	if sized.IsLastResort {
-		sized.UrgentCount, sized.SparesPins = min(sized.UrgentCount, need.waiterCount), r.awaitsExport()
+		sized.UrgentCount, sized.SparesPins = min(sized.UrgentCount, r.countLastResortWaiters(need)), r.awaitsExport()
 	}
 	sized.Count, sized.RequiredCount, sized.MinClass = sized.UrgentCount, sized.UrgentCount, need.minClass
 	if missingCount > 0 {
