@@ -18,4 +18,4 @@ Asking every host instead would cost a reply from each, and still miss a grant t
 
 **Cost.** After that day, a burst that outruns its host's refill can take the address, although a peer has others. A restart of the daemon begins the day again.
 
-**Tests.** `TestUnreserveKeepsEveryPin` fails with the first attempt. `TestStartThatNeedsAFormerlyStaticAddressDoesNotWait` was the expected failure. It now waits for the expiry instead of a minute, and allows 10 ms instead of 100. `TestExpiredPinIsTheLastChoiceAndNeedsNoSearch` checks the order and the start of the lifetime.
+**Tests.** `TestUnreserveKeepsEveryPin` fails with the first attempt. `TestStartThatNeedsAFormerlyStaticAddressDoesNotWait` checks a start after the expiry. `TestStartThatNeedsARecentlyStaticAddressDoesNotWait` is the expected failure for the wait that remains, a minute after `unreserve`. `TestExpiredPinIsTheLastChoiceAndNeedsNoSearch` checks the order and the start of the lifetime.

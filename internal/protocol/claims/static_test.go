@@ -15,6 +15,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -249,7 +250,8 @@ func TestUnreserveKeepsEveryPin(t *testing.T) {
 	}
 }
 
-func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
+// measureFormerlyStaticStart returns the latency of a start that needs an address whose static reservation ended idleDuration ago.
+func measureFormerlyStaticStart(t *testing.T, idleDuration time.Duration) time.Duration {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/26", 3)
 	host := cluster.Hosts[0]
 	offset := refilltest.FindLowestFree(host)
@@ -259,11 +261,23 @@ func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
 	host.ReleaseAll()
 	require.Less(t, host.AllocateMany(64), 64)
 	require.NoError(t, host.ChangePlan(block.Change{Unreserved: prefix}).Wait().Err)
-	cluster.RunFor(allocator.PinLifetime)
+	cluster.RunFor(idleDuration)
 	call := host.AllocateNext().Wait()
 	require.NoError(t, call.Err)
 	require.Equal(t, offset, call.Result)
-	require.Less(t, call.Latency, 10*time.Millisecond)
+	return call.Latency
+}
+
+func TestStartThatNeedsAFormerlyStaticAddressDoesNotWait(t *testing.T) {
+	require.Less(t, measureFormerlyStaticStart(t, allocator.PinLifetime), 10*time.Millisecond)
+}
+
+func TestStartThatNeedsARecentlyStaticAddressDoesNotWait(t *testing.T) {
+	var violation error
+	if latency := measureFormerlyStaticStart(t, time.Minute); latency > 100*time.Millisecond {
+		violation = fmt.Errorf("the start took %s, expected at most 100ms", latency)
+	}
+	knownbug.ExpectFailure(t, "N247", violation, "expected at most 100ms")
 }
 
 func TestRefusalOfAnEarlierClaimKeepsThePinOfALaterOne(t *testing.T) {
