@@ -10,4 +10,4 @@
 
 **Next.** Measure its two parts separately. We suspect the second, because an order that counts as lost can be filled after all.
 
-**Tests.** Both tests of `refill/resume_test.go` are expected to fail.
+**Tests.** Both tests of `refill/resume_test.go` are expected to fail. The second drops the first order itself, because whether that order reaches a matchmaker that is still resuming depends on the seed.

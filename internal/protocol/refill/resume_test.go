@@ -51,30 +51,31 @@ func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) 
 	knownbug.ExpectFailure(t, "N472", violation, "refused beside free addresses")
 }
 
-// The first order can go to a matchmaker that drops it, and the host then orders only 32 addresses at a time.
+// A resuming matchmaker drops the orders that it receives, and the host then orders only 32 addresses at a time.
 func TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext(t *testing.T) {
 	// hopDelay is that of a saturated machine.
 	const hopDelay = 190 * time.Millisecond
+	cluster, host, _ := startLargeSite(t)
+	host.Pause()
+	cluster.RunFor(10 * time.Second)
+	hasDropped := false
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		switch {
+		case message.Kind == messaging.KindOrder && message.From == host && !hasDropped:
+			hasDropped = true
+		case message.Kind == messaging.KindOrder || message.Kind == messaging.KindOrderResult:
+			cluster.AfterFunc(hopDelay, message.Deliver)
+		default:
+			message.Deliver()
+		}
+	}
+	host.Resume()
+	startCount, resumedAt := refilltest.CountFree(host)+resumeShortage, cluster.Now()
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	require.True(t, hasDropped)
 	var violation error
-	for index := range 2 {
-		cluster, host, matchmakers := startLargeSite(t)
-		host.Pause()
-		matchmakers[index].Pause()
-		cluster.RunFor(10 * time.Second)
-		cluster.InterceptMessage = func(message *simulator.Message) {
-			if message.Kind == messaging.KindOrder || message.Kind == messaging.KindOrderResult {
-				cluster.AfterFunc(hopDelay, message.Deliver)
-			} else {
-				message.Deliver()
-			}
-		}
-		matchmakers[index].Resume()
-		host.Resume()
-		startCount, resumedAt := refilltest.CountFree(host)+resumeShortage, cluster.Now()
-		require.Equal(t, startCount, host.AllocateMany(startCount))
-		if duration := cluster.Now() - resumedAt; duration >= 4*hopDelay {
-			violation = fmt.Errorf("with matchmaker %d the starts took %v, which is at least 4 hops", index, duration)
-		}
+	if duration := cluster.Now() - resumedAt; duration >= 4*hopDelay {
+		violation = fmt.Errorf("the starts took %v, which is at least 4 hops", duration)
 	}
 	knownbug.ExpectFailure(t, "N472", violation, "at least 4 hops")
 }
