@@ -1,6 +1,8 @@
 package termination
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,6 +14,7 @@ import (
 	"k8s.io/klog/v2"
 
 	"ringlet/internal/runtime/kubernetes/kubeapi"
+	"ringlet/internal/runtime/kubernetes/supervisor"
 )
 
 // NewCommand returns the command that runs a Reporter. The root command's flags set serverURL and namespace.
@@ -28,18 +31,23 @@ func NewCommand(serverURL, namespace *string) *cobra.Command {
 				return fmt.Errorf("--resource is %q, expected RESOURCE.VERSION.GROUP", resourceName)
 			}
 			options.Resource = *resource
-			objects, workload, err := createClients(*serverURL, *namespace, kubeconfigPath)
+			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+			klog.SetSlogLogger(logger)
+			createReporter := func() (*Reporter, error) {
+				objects, workload, err := createClients(*serverURL, *namespace, kubeconfigPath)
+				if err != nil {
+					return nil, err
+				}
+				return NewReporter(options, objects, workload, logger), nil
+			}
+			if !isUninstalling {
+				return runReporters(command.Context(), kubeconfigPath, createReporter)
+			}
+			reporter, err := createReporter()
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
-			klog.SetSlogLogger(logger)
-			reporter := NewReporter(options, objects, workload, logger)
-			if isUninstalling {
-				return reporter.Uninstall(command.Context())
-			}
-			reporter.Run(command.Context())
-			return nil
+			return reporter.Uninstall(command.Context())
 		},
 	}
 	flags := command.Flags()
@@ -52,6 +60,30 @@ func NewCommand(serverURL, namespace *string) *cobra.Command {
 	flags.StringVar(&kubeconfigPath, "workload-kubeconfig", "", "`file` for the cluster of the Nodes, if it is another")
 	flags.BoolVar(&isUninstalling, "uninstall", false, "delete the policy's binding, remove Ringlet's finalizers and exit")
 	return command
+}
+
+// runReporters runs a result of createReporter until ctx ends, and replaces it whenever the file at kubeconfigPath
+// changes: Cluster API rotates the credentials in that file, and a client reads them only once. kubeconfigPath may be "".
+func runReporters(ctx context.Context, kubeconfigPath string, createReporter func() (*Reporter, error)) error {
+	for ctx.Err() == nil {
+		loaded, _ := os.ReadFile(kubeconfigPath) // createReporter reports an unreadable file.
+		reporter, err := createReporter()
+		if err != nil {
+			return err
+		}
+		lifetime, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			for supervisor.SleepFor(lifetime, passInterval) {
+				if current, err := os.ReadFile(kubeconfigPath); err == nil && !bytes.Equal(current, loaded) {
+					reporter.Logger.Info("reloading the changed kubeconfig", "path", kubeconfigPath)
+					return
+				}
+			}
+		}()
+		reporter.Run(lifetime)
+	}
+	return nil
 }
 
 // createClients returns the clients of the pod's cluster, and of the workload cluster.
