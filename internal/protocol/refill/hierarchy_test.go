@@ -127,7 +127,7 @@ func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
 // This test replays one seed, so a change of any message's timing can hide the bug.
 func TestRebalancingEndsWithoutDemand(t *testing.T) {
 	t.Parallel()
-	cluster := fillJoinedDepots(t, 300)
+	cluster := fillJoinedDepots(t, 609)
 	cluster.RunFor(2 * time.Minute)
 	countOrders := func() int { return int(cluster.SumCounters()["refill.rebalancing_orders_sent"]) }
 	earlierCount := countOrders()
