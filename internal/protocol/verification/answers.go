@@ -104,7 +104,7 @@ func (v *Verifier) recordAnswer(known *witness, answer *witnessAnswer) {
 	known.isRefused = answer.IsRefused
 	v.wasRefused = v.wasRefused || known.isRefused
 	v.hasBusyWitness = v.hasBusyWitness || answer.IsRingBusy
-	v.hasRunningWitness = v.hasRunningWitness || !answer.HasJustBooted
+	known.hasJustBooted = answer.HasJustBooted
 	v.mergeVoterAges(answer)
 	v.updatePhase()
 }

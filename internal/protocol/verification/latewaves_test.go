@@ -135,6 +135,14 @@ func TestDeferralLastsUntilTheLostGrantHasArrived(t *testing.T) {
 	var violation error
 	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
 		cluster, donor, recipient := restoreDuringLateWaves(t, seed, 0, true)
+		if deliver := cluster.InterceptMessage; seed%2 == 1 {
+			// The voters' answers would otherwise end the test within 15 s.
+			cluster.InterceptMessage = func(message *simulator.Message) {
+				if message.Kind != messaging.KindWitnessAnswer || !donor.IsServing() {
+					deliver(message)
+				}
+			}
+		}
 		cluster.PollUntil(time.Minute, func() bool {
 			if donor.IsServing() && donor.Node.Allocator.CopySpace().Ready.Intersects(&recipient.Node.Allocator.CopySpace().Held.Bitmap) {
 				violation = fmt.Errorf("seed %d: an address that %s holds is ready on %s", seed, recipient, donor)
@@ -159,5 +167,26 @@ func TestDeferralAfterAFastBootEndsOnceTheVotersHaveAnswered(t *testing.T) {
 		}
 		require.True(t, cluster.RunUntil(30*time.Second, func() bool { return host.Node.Allocator.Counts().Deferred == 0 }))
 		cluster.RunFor(30 * time.Second)
+	}
+}
+
+func TestPowerFailureOfASiteDefersNoAddressForALateRecord(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/18", HasFastBoot: true}, 10, 3)
+		cluster.RunFor(time.Minute)
+		for _, host := range sites[0] {
+			host.CutPower()
+		}
+		cluster.RunFor(time.Hour)
+		for _, host := range sites[0] {
+			host.Start()
+		}
+		cluster.RunFor(verification.PeerTimeout)
+		// A host that is confirmed before it has heard from most voters defers too, but awaits no grant.
+		for _, host := range sites[0] {
+			require.True(t, host.IsServing())
+			require.False(t, host.Node.Allocator.Counts().AwaitsGrants, "seed %d, %s", seed, host)
+		}
 	}
 }

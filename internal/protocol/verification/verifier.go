@@ -127,8 +127,6 @@ type Verifier struct {
 	// activity is that of the local ring. hasBusyWitness means that a witness has reported its own as busy.
 	activity       ringActivity
 	hasBusyWitness bool
-	// hasRunningWitness means that a witness has not booted together with this host.
-	hasRunningWitness bool
 	// voterReachedAt holds when each voter, or other target of askMajority, had a replica that the local one includes.
 	voterReachedAt  map[hostid.Node]time.Duration
 	majorityQueryID uint64
@@ -232,7 +230,7 @@ func (v *Verifier) DescribeConfirmation() Confirmation {
 	}
 	hasNewEndpoint := v.formerEndpoint != "" && (v.isAlias == nil || !v.isAlias(v.formerEndpoint))
 	confirmation := Confirmation{HasNewEndpoint: hasNewEndpoint, LacksVoterQuorum: !v.hasQuorumWithout(v.self.Node)}
-	confirmation.MayLackRecord = v.hasRunningWitness && v.measureUptime() < MaxSpreadDuration
+	confirmation.MayLackRecord = v.hasRunningSite() && v.measureUptime() < MaxSpreadDuration
 	for _, known := range v.witnesses {
 		if known.hasAnswered {
 			confirmation.Witnesses = append(confirmation.Witnesses, known.node)

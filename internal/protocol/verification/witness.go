@@ -18,9 +18,9 @@ type witness struct {
 	comparedAt  time.Duration
 	// hasAnswered means that its answer has shown no higher change count than the host's.
 	hasAnswered bool
-	// isRefused is that of its latest answer.
-	isRefused bool
-	queryID   uint64
+	// isRefused and hasJustBooted are those of its latest answer.
+	isRefused, hasJustBooted bool
+	queryID                  uint64
 }
 
 func (v *Verifier) isNeighbor(node hostid.Node) bool {
@@ -29,6 +29,15 @@ func (v *Verifier) isNeighbor(node hostid.Node) bool {
 
 func (v *Verifier) hasAnswered(node hostid.Node) bool {
 	return slices.ContainsFunc(v.witnesses, func(known witness) bool { return known.node == node && known.hasAnswered })
+}
+
+// hasRunningSite reports whether the recipients of the host's grants, which belong to its site, may have kept running
+// during its boot. The witnesses of other sites count only if none of that site has answered.
+func (v *Verifier) hasRunningSite() bool {
+	answered := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool { return !known.hasAnswered })
+	isLocal := func(known witness) bool { return known.site == v.self.Site }
+	hasLocal := slices.ContainsFunc(answered, isLocal)
+	return slices.ContainsFunc(answered, func(known witness) bool { return !known.hasJustBooted && (isLocal(known) || !hasLocal) })
 }
 
 // recordWitness counts only gossip links, because only those are checked for a clone.

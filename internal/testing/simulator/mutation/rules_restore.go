@@ -67,7 +67,7 @@ var restoreMutations = []Mutation{
 	removeTestedRule("cut-off-witness-confirms", selectVerificationTest("TestImageBesideARunningOutdatedHost"),
 		returnEarly("protocol/verification/quorum.go", "hasCurrentWitnesses() bool", "true")),
 	removeTestedRule("fast-boot-defers-nothing", selectVerificationTest("BesideIdleWitnesses"),
-		Edit{"protocol/verification/verifier.go", "MayLackRecord = v.hasRunningWitness", "MayLackRecord = false"}),
+		Edit{"protocol/verification/verifier.go", "MayLackRecord = v.hasRunningSite()", "MayLackRecord = false"}),
 	removeTestedRule("coalesce-deferred-space", selectVerificationTest("BesideIdleWitnesses"),
 		Edit{"protocol/ownership/write.go", "range writable.Spans()", "range o.adopted.Spans()"}),
 	removeTestedRule("own-count-is-not-flooded", selectVerificationTest("AlthoughItsNeighborsAreRestored"),
