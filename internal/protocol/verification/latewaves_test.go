@@ -136,9 +136,9 @@ func TestDeferralLastsUntilTheLostGrantHasArrived(t *testing.T) {
 	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
 		cluster, donor, recipient := restoreDuringLateWaves(t, seed, 0, true)
 		if deliver := cluster.InterceptMessage; seed%2 == 1 {
-			// The voters' answers would otherwise end the test within 15 s.
+			// The requested rounds would otherwise prove the image stale within 15 s.
 			cluster.InterceptMessage = func(message *simulator.Message) {
-				if message.Kind != messaging.KindWitnessAnswer || !donor.IsServing() {
+				if message.Kind != messaging.KindNotice {
 					deliver(message)
 				}
 			}
