@@ -64,7 +64,7 @@ func (s *State) LoadProgress() verification.Progress {
 }
 
 func (s *State) recordLongDowntime() {
-	if err := os.WriteFile(s.getLongDowntimePath(), nil, 0o600); err != nil {
+	if err := s.Directories().WriteFile(s.getLongDowntimePath(), nil); err != nil {
 		s.logger.Warn("cannot record the long downtime; the next start measures it again", "error", err)
 	}
 }
