@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,12 +54,18 @@ func TestOverviewNamesASlowDisk(t *testing.T) {
 	})
 	// A request that waits for the CPU during a background flush does not wait for the disk.
 	// TestEachRequestThatWaitsForASlowDiskIsCounted requires the exact count in simulated time.
-	for index := 0; !strings.Contains(fetchMetrics(), "\nringlet_requests_delayed_by_disk_total 10\n"); index++ {
-		require.Empty(t, host.GetOverview().Notices)
+	// The garbage collector's periodic lookup is a request too, so the last step can add two.
+	thresholdPattern := regexp.MustCompile(`\nringlet_requests_delayed_by_disk_total 1[01]\n`)
+	for index := 0; ; index++ {
+		notices := host.GetOverview().Notices
+		if thresholdPattern.MatchString(fetchMetrics()) {
+			break
+		}
+		require.Empty(t, notices)
 		require.Less(t, index, 100)
 		host.MustAllocate(fmt.Sprint("web-", index))
 	}
-	require.Contains(t, strings.Join(host.GetOverview().Notices, "\n"), "the disk of "+host.Config.Storage.DataDirectory+" delayed 10 requests")
+	require.Regexp(t, "the disk of "+regexp.QuoteMeta(host.Config.Storage.DataDirectory)+" delayed 1[01] requests", strings.Join(host.GetOverview().Notices, "\n"))
 }
 
 // An entry between a snapshot's cut and its copy would be replayed twice or never.
