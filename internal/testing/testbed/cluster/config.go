@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,8 +24,8 @@ type Config struct {
 	// Depots needs network.ModeProxy, on one machine.
 	Depots      trace.Depots
 	NetworkMode network.Mode
-	// SiteDelay is the one-way delay between sites. It needs network.ModeProxy.
-	SiteDelay time.Duration
+	// Delays needs network.ModeProxy.
+	Delays network.Delays
 
 	// RingletPath defaults to ringlet beside this executable, then on PATH.
 	RingletPath string

@@ -198,6 +198,13 @@ func (h *Host) Pause() error { return h.sendSignal(syscall.SIGSTOP) }
 // Resume sends SIGCONT to the daemon.
 func (h *Host) Resume() error { return h.sendSignal(syscall.SIGCONT) }
 
+// SetThrottled stops or continues the daemon. It may run concurrently with faults, and ends no Pause.
+func (h *Host) SetThrottled(isThrottled bool) {
+	if current := h.process.Load(); current != nil {
+		current.setThrottled(isThrottled)
+	}
+}
+
 func (h *Host) sendSignal(signal syscall.Signal) error {
 	if current := h.process.Load(); current != nil {
 		return current.sendSignal(signal)

@@ -78,6 +78,20 @@ func (p *process) startKill() {
 	}
 }
 
+// setThrottled stops or continues the process, unless sendSignal has stopped it.
+func (p *process) setThrottled(isThrottled bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isReaped || p.status.Stopped() {
+		return
+	}
+	signal := syscall.SIGCONT
+	if isThrottled {
+		signal = syscall.SIGSTOP
+	}
+	_ = syscall.Kill(p.pid, signal) // An unreaped child always accepts a signal.
+}
+
 // pollExit returns the exit code, which is -1 after a fatal signal.
 func (p *process) pollExit() (exitCode int, hasExited bool) {
 	p.mutex.Lock()

@@ -99,7 +99,7 @@ func (c *Cluster) createNetwork() (err error) {
 	}
 	layout.IsProxied, layout.Depots = c.config.NetworkMode == network.ModeProxy, c.config.Depots
 	c.topology = topology.New(layout)
-	if c.network, err = network.New(c.config.NetworkMode, c.topology, c.config.SiteDelay); err != nil {
+	if c.network, err = network.New(c.config.NetworkMode, c.topology, c.config.Delays); err != nil {
 		return err
 	}
 	c.cleanups = append(c.cleanups, c.network.Close)

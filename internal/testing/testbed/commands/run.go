@@ -45,7 +45,9 @@ func (o *runOptions) attachToCommand(command *cobra.Command, defaultMode network
 	flags.BoolVar(&o.config.TimesRecords, "time-records", true, "time each ring record through the daemons' debug logs; without it, a heal under load cannot pass")
 	flags.Uint32Var(&o.config.TimedOffsetStride, "time-every", 1, "time only the ring records whose first offset is a multiple of `N`, which keeps a large run's history small")
 	flags.StringVar((*string)(&daemons.NetworkMode), "network", string(defaultMode), "how partitions are applied: auto, nftables, proxy or direct")
-	flags.DurationVar(&daemons.SiteDelay, "site-delay", 0, "one-way delay between sites; selects the proxy")
+	flags.DurationVar(&daemons.Delays.BetweenSites, "site-delay", 0, "one-way delay between sites; selects the proxy")
+	flags.DurationVar(&daemons.Delays.InsideSite, "local-delay", 0, "one-way delay inside a site; selects the proxy")
+	flags.UintVar(&o.config.ThrottledHostStride, "throttle-every", 0, "in the measured phase, every `N`th founder that does not burst runs for only 10 ms of each 50 ms")
 	flags.StringVar(&daemons.WorkDirectory, "work-dir", "", "`DIRECTORY` for logs and the fence hook (default: temporary, removed after a clean run)")
 	flags.StringVar(&daemons.DataRoot, "data-root", "", "`DIRECTORY` for the daemons' data directories (default: in the work directory)")
 	flags.StringArrayVar(&daemons.DaemonArguments, "daemon-arg", nil, "extra `ARGUMENT` for every daemon; repeatable")
@@ -71,7 +73,7 @@ func (o *runOptions) selectNetworkMode(command *cobra.Command) error {
 	daemons := &o.config.Cluster
 	if daemons.NetworkMode == automaticMode {
 		switch {
-		case daemons.SiteDelay != 0:
+		case daemons.Delays != network.Delays{}:
 			daemons.NetworkMode = network.ModeProxy
 		case daemons.IsMultiMachine():
 			daemons.NetworkMode = network.ModeDirect

@@ -19,7 +19,7 @@ func TestDepotsShareAThinLinkAndReachOnlyOtherSites(t *testing.T) {
 	defer reservation.Close()
 	layout.IsProxied, layout.Depots = true, trace.Depots{Sites: []string{"x", "y"}, KilobitsPerSecond: 800}
 	hosts := topology.New(layout)
-	links, err := New(ModeProxy, hosts, 0)
+	links, err := New(ModeProxy, hosts, Delays{})
 	require.NoError(t, err)
 	defer links.Close()
 	locations, listeners := map[string]topology.Host{}, map[string]*net.TCPListener{}

@@ -21,7 +21,7 @@ func TestMachineFirewallDropsOnlyDaemonTrafficFromOtherGroups(t *testing.T) {
 	for index, site := range []string{"a", "a", "b"} {
 		machines = append(machines, topology.Machine{Address: netip.AddrFrom4([4]byte{127, 0, 0, byte(2 + index)}), Site: site})
 	}
-	links, err := New(ModeNftables, topology.New(topology.Layout{Machines: machines, BasePort: basePort}), 0)
+	links, err := New(ModeNftables, topology.New(topology.Layout{Machines: machines, BasePort: basePort}), Delays{})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, links.Close()) })
 	connectMachines := func(from, to int, port uint16) (caller, callee net.Conn) {

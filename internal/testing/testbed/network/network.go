@@ -30,11 +30,13 @@ type Network interface {
 	Close() error
 }
 
-// New returns the Network for mode. siteDelay is the one-way delay between
-// hosts of different sites, which only ModeProxy can add.
-func New(mode Mode, hosts *topology.Topology, siteDelay time.Duration) (Network, error) {
-	if siteDelay != 0 && mode != ModeProxy {
-		return nil, fmt.Errorf("site delay %v needs network mode %q, got %q", siteDelay, ModeProxy, mode)
+// Delays holds the one-way delays between two hosts. Only ModeProxy can add them.
+type Delays struct{ InsideSite, BetweenSites time.Duration }
+
+// New returns the Network for mode.
+func New(mode Mode, hosts *topology.Topology, delays Delays) (Network, error) {
+	if delays != (Delays{}) && mode != ModeProxy {
+		return nil, fmt.Errorf("delays of %v inside a site and %v between sites need network mode %q, got %q", delays.InsideSite, delays.BetweenSites, ModeProxy, mode)
 	}
 	if len(hosts.Depots().Sites) > 0 && mode != ModeProxy {
 		return nil, fmt.Errorf("a trace with depots needs network mode %q, got %q", ModeProxy, mode)
@@ -43,7 +45,7 @@ func New(mode Mode, hosts *topology.Topology, siteDelay time.Duration) (Network,
 	case ModeNftables:
 		return newFirewall(hosts)
 	case ModeProxy:
-		return newProxy(hosts, siteDelay), nil
+		return newProxy(hosts, delays), nil
 	case ModeDirect:
 		return direct{}, nil
 	}

@@ -32,9 +32,9 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-// startHosts returns a Network of the hosts a, b and c, each in its own site,
+// startHosts returns a Network of the hosts a, b and c, each in its own site, and a2 in site a,
 // and a function that connects two of them.
-func startHosts(t *testing.T, mode Mode, siteDelay time.Duration) (Network, func(from, to string) (caller, callee net.Conn)) {
+func startHosts(t *testing.T, mode Mode, delays Delays) (Network, func(from, to string) (caller, callee net.Conn)) {
 	if mode == ModeNftables && !IsInNamespace() {
 		prerequisite.ReportMissing(t, "needs nft and network namespaces: %v", ProbeNftables())
 	}
@@ -43,13 +43,13 @@ func startHosts(t *testing.T, mode Mode, siteDelay time.Duration) (Network, func
 	t.Cleanup(func() { reservation.Close() })
 	layout.IsProxied = mode == ModeProxy
 	hosts := topology.New(layout)
-	links, err := New(mode, hosts, siteDelay)
+	links, err := New(mode, hosts, delays)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, links.Close()) })
 
 	locations, listeners := map[string]topology.Host{}, map[string]net.Listener{}
-	for _, name := range []string{"a", "b", "c"} {
-		locations[name], err = hosts.AddHost(name, name)
+	for _, name := range []string{"a", "b", "c", "a2"} {
+		locations[name], err = hosts.AddHost(name, name[:1])
 		require.NoError(t, err)
 		require.NoError(t, links.AttachHost(locations[name]))
 		listeners[name], err = net.Listen("tcp4", locations[name].Listen.String())
@@ -85,7 +85,7 @@ func transferByte(source, destination net.Conn, timeout time.Duration) error {
 func TestPartitionIsSilentUntilHealed(t *testing.T) {
 	for _, mode := range []Mode{ModeProxy, ModeNftables} {
 		t.Run(string(mode), func(t *testing.T) {
-			links, connectHosts := startHosts(t, mode, 0)
+			links, connectHosts := startHosts(t, mode, Delays{})
 			onA, onB := connectHosts("a", "b")
 			closedOnB, closedOnA := connectHosts("b", "a")
 			require.NoError(t, links.SetPartition(topology.NewPartition([][]string{{"a"}, {"b"}}, false)))
@@ -108,7 +108,7 @@ func TestPartitionIsSilentUntilHealed(t *testing.T) {
 func TestOneWayPartitionPassesReverseDirection(t *testing.T) {
 	for _, mode := range []Mode{ModeProxy, ModeNftables} {
 		t.Run(string(mode), func(t *testing.T) {
-			links, connectHosts := startHosts(t, mode, 0)
+			links, connectHosts := startHosts(t, mode, Delays{})
 			onA, onB := connectHosts("a", "b")
 			require.NoError(t, links.SetPartition(topology.NewPartition([][]string{{"a"}, {"b"}}, true)))
 			require.ErrorIs(t, transferByte(onA, onB, silenceTimeout), os.ErrDeadlineExceeded)
@@ -119,11 +119,20 @@ func TestOneWayPartitionPassesReverseDirection(t *testing.T) {
 
 func TestProxyDelaysTrafficBetweenSites(t *testing.T) {
 	const siteDelay = 50 * time.Millisecond
-	_, connectHosts := startHosts(t, ModeProxy, siteDelay)
+	_, connectHosts := startHosts(t, ModeProxy, Delays{BetweenSites: siteDelay})
 	onA, onB := connectHosts("a", "b")
 	start := time.Now()
 	require.NoError(t, transferByte(onB, onA, deliveryTimeout))
 	require.GreaterOrEqual(t, time.Since(start), siteDelay)
+}
+
+func TestProxyDelaysTrafficInsideASite(t *testing.T) {
+	const localDelay = 50 * time.Millisecond
+	_, connectHosts := startHosts(t, ModeProxy, Delays{InsideSite: localDelay})
+	caller, callee := connectHosts("a", "a2")
+	start := time.Now()
+	require.NoError(t, transferByte(callee, caller, deliveryTimeout))
+	require.GreaterOrEqual(t, time.Since(start), localDelay)
 }
 
 func TestTestbedsNeverShareALoopbackSubnet(t *testing.T) {

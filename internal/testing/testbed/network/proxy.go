@@ -25,8 +25,8 @@ const (
 // nothing, not even a close, until the partition ends, as TCP retransmission
 // would. Unlike a packet filter, it lets the TCP handshake itself succeed.
 type proxy struct {
-	hosts     *topology.Topology
-	siteDelay time.Duration
+	hosts  *topology.Topology
+	delays Delays
 	// depots is indexed by site, and never changes.
 	depots map[string]*depotLinks
 	ctx    context.Context
@@ -45,14 +45,14 @@ type segment struct {
 	deliverAt time.Time
 }
 
-func newProxy(hosts *topology.Topology, siteDelay time.Duration) *proxy {
+func newProxy(hosts *topology.Topology, delays Delays) *proxy {
 	ctx, cancel := context.WithCancel(context.Background())
 	depots, rate := map[string]*depotLinks{}, hosts.Depots().KilobitsPerSecond
 	for _, site := range hosts.Depots().Sites {
 		depots[site] = &depotLinks{depotLink{kilobitsPerSecond: rate}, depotLink{kilobitsPerSecond: rate}}
 	}
 	return &proxy{
-		hosts: hosts, siteDelay: siteDelay, depots: depots, ctx: ctx, cancel: cancel,
+		hosts: hosts, delays: delays, depots: depots, ctx: ctx, cancel: cancel,
 		changed: make(chan struct{}), isListening: map[netip.AddrPort]bool{},
 	}
 }
@@ -125,9 +125,9 @@ func (p *proxy) relayConnection(inbound net.Conn, callee topology.Host) {
 	if err != nil || !isKnown {
 		return // relaying an unidentified caller would bypass the partition
 	}
-	var delay time.Duration
+	delay := p.delays.InsideSite
 	if caller.Site != callee.Site {
-		delay = p.siteDelay
+		delay = p.delays.BetweenSites
 	}
 
 	// A caller that gives up during a partition never reaches the callee, so

@@ -45,6 +45,8 @@ type Config struct {
 	TimesRecords bool
 	// TimedOffsetStride, if above 1, limits that to the records whose first offset is a multiple of it.
 	TimedOffsetStride uint32
+	// ThrottledHostStride, if above 0, throttles one in that many of the founders that do not burst.
+	ThrottledHostStride uint
 	// Logf reports progress, and LogFault each fault. Both are required.
 	Logf     func(format string, arguments ...any)
 	LogFault func(history.Record)
@@ -286,6 +288,7 @@ func (d *Driver) startObservers() {
 	})
 	d.observers.Go(d.watchReclaims)
 	d.observers.Go(d.watchVoters)
+	d.startThrottling()
 	d.observers.Go(func() {
 		at := history.FromTraceTime(d.header.MeasureFrom) - resourceSweepLead
 		if d.clock.sleepUntil(d.ctx, at) {
