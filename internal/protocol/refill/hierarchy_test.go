@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -96,9 +97,9 @@ func TestEveryHostKnowsTheSumOfTheDepotsFreeAddresses(t *testing.T) {
 const depotStartCount = 2000
 
 // fillJoinedDepots joins depots with most of the hosts to a fleet whose hubs own the whole block, and allocates half of it.
-func fillJoinedDepots(t *testing.T, seed uint64) *simulator.Cluster {
+func fillJoinedDepots(t *testing.T) *simulator.Cluster {
 	const depotCount = 50
-	cluster := simulator.NewForTest(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/20", IsLarge: true})
+	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/20", IsLarge: true})
 	for _, site := range []string{"a", "b", "c"} {
 		cluster.AddHosts(site, 3)
 	}
@@ -119,22 +120,31 @@ func fillJoinedDepots(t *testing.T, seed uint64) *simulator.Cluster {
 
 func TestHubsCollectTheSurplusOfDepotsAheadOfDemand(t *testing.T) {
 	t.Parallel()
-	cluster := fillJoinedDepots(t, 1)
+	cluster := fillJoinedDepots(t)
 	require.Less(t, int(cluster.SumCounters()["refill.requests_waited"]), depotStartCount/100)
 	refilltest.RequireQuiescence(t, cluster)
 }
 
-// This test replays one seed, so a change of any message's timing can hide the bug.
+// The hubs have no allocations, and every depot has the same count, so no depot has a reason to take from another.
 func TestRebalancingEndsWithoutDemand(t *testing.T) {
 	t.Parallel()
-	cluster := fillJoinedDepots(t, 609)
-	cluster.RunFor(2 * time.Minute)
-	countOrders := func() int { return int(cluster.SumCounters()["refill.rebalancing_orders_sent"]) }
-	earlierCount := countOrders()
-	cluster.RunFor(time.Minute)
-	var violation error
-	if orderCount := countOrders() - earlierCount; orderCount > 0 {
-		violation = fmt.Errorf("%d rebalancing orders in the third idle minute", orderCount)
+	const depotCount, allocationCount = 10, 80
+	cluster := refilltest.NewCluster(t, "10.32.0.0/22", 3, 3, 3)
+	var depots []*simulator.Host
+	for index := range depotCount {
+		depots = append(depots, cluster.AddHost(fmt.Sprint("depot", index)))
 	}
-	knownbug.ExpectFailure(t, "N459", violation, "rebalancing orders in the third idle minute")
+	cluster.Bootstrap()
+	cluster.RunFor(2 * refilltest.SettleTime)
+	for _, depot := range depots {
+		require.Equal(t, allocationCount, depot.AllocateMany(allocationCount))
+	}
+	cluster.RunFor(time.Minute)
+	computeDigest := func() any { return depots[0].Node.Replica.Ring().Digest() }
+	idleDigest := computeDigest()
+	var violation error
+	if cluster.PollUntil(time.Minute, func() bool { return computeDigest() != idleDigest }) {
+		violation = errors.New("addresses change their owner in the second idle minute")
+	}
+	knownbug.ExpectFailure(t, "N459", violation, "in the second idle minute")
 }
