@@ -36,4 +36,4 @@ A model's audit of the limits judged the third row fixable, at the cost of [K18]
 
 **Cost.** A boot after a long downtime takes up to 21 more dials and 1.6 ms more (simulated, 60 hosts), and 0.4 s more if its site's voters are silent. The dials of a power failure are unchanged. Beside only a minority, as among the last survivors of the only site, such a host needs `confirm-state` or `recover`. `TestRebootBesideARunningPeerWithoutAQuorumNeedsNoOperator` required the opposite, and was replaced.
 
-**Two exceptions.** With the first version, `recover` waited for such a host without end in 4 of 6,000 random schedules. Three had a host without a row or a range, which can allocate nothing from its disk, and now needs no majority. The fourth was the harmless history of the third row. There the poll of `recover` now stands for the majority, because the operator declares it lost (`TestRecoveryConfirmsAHostThatReachesOnlyAMinority`). So K3 remains if `recover` runs by mistake in a cut-off minority with an old image. A stricter rule would wait until every machine of the inventory is in reach. It needs unconfirmed hosts to answer that poll, and was not built.
+**Two exceptions.** With the first version, `recover` waited for such a host without end in 4 of 6,000 random schedules. Three had a host without a row or a range, which can allocate nothing from its disk, and now needs no majority. The fourth was the harmless history of the third row. There the poll of `recover` then stood for the majority (`TestRecoveryConfirmsAHostThatReachesOnlyAMinority`). That let any `recover` confirm an old image, which [N620](n620-refused-recover-confirms-a-snapshot.md) has fixed.

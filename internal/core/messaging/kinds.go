@@ -51,6 +51,9 @@ const (
 const (
 	KindRecoveryPoll   Kind = 0x3e
 	KindRecoveryAnswer Kind = 0x3f
+	// KindUnconfirmedAnswer is no KindRecoveryAnswer, which an older daemon would count as an acknowledgement.
+	KindUnconfirmedAnswer Kind = 0x38
+	KindInventoryProof    Kind = 0x39
 )
 
 // Package refill and its subpackages.

@@ -136,7 +136,6 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	// Only the founder, which decides nothing about a saved state, bypasses the held network.
 	n.heldNetwork = verification.NewHeldNetwork(environment, n.Network)
 	n.Verifier = verification.New(environment, env.NewActiveClock(environment, n.awaitOutput), n.Overlay, n.Replica, n.handlePhaseChange)
-	n.heldNetwork.HandleRecoveryPoll = n.Verifier.RecordRecovery
 	network := n.heldNetwork
 	n.Membership = membership.New(environment, network, n.Replica, n.syncOutput)
 	n.Reclaimer = reclaim.New(environment, n.Replica, n.Membership)
@@ -150,7 +149,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		LacksQuorum:  func() bool { return n.Reclaimer.ListMissingQuorums()[n.config.Site] != "" },
 		RequestRound: n.Membership.RequestDomainRound, FetchVoterReplicas: n.Verifier.FetchVoterReplicas,
 	})
-	n.Recovery = recovery.New(environment, network, n.Replica, n.Membership, n.Gate.MayHaveUnprotectedAddress)
+	n.Recovery = recovery.New(environment, network, n.Network, n.Replica, n.Membership, n.Verifier, n.Gate.MayHaveUnprotectedAddress)
 	n.Founder = bootstrap.New(bootstrap.Config{
 		Version: config.FoundingVersion, ListenDuration: config.InitListenDuration,
 		CheckFounding: n.Overlay.CheckFounding, FindOverlaps: n.findFoundingOverlaps, HandleFounded: n.handleFounded,

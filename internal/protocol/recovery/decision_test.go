@@ -56,6 +56,8 @@ func (h *mockHost) Update(messaging.PresenceRequest) map[hostid.Node]messaging.P
 func (h *mockHost) StartPresenceCheck() messaging.PresenceCheck    { return h }
 func (h *mockHost) Send(_ hostid.Node, _ messaging.Kind, body any) { h.sent = append(h.sent, body) }
 func (h *mockHost) Append(env.EntryKind, []byte) uint64            { return 1 }
+func (h *mockHost) IsConfirmed() bool                              { return true }
+func (h *mockHost) RecordCompleteInventory()                       {}
 func (h *mockHost) HasLeft() bool                                  { return h.hasLeft }
 func (h *mockHost) StaleReason() string                            { return h.staleReason }
 func (h *mockHost) HasFailedStorage(node hostid.Node) bool         { return node == h.failedNode }
@@ -85,7 +87,7 @@ func newMockHost(t *testing.T) *mockHost {
 		Loop: clock.NewLoop(&h.scheduler, 1, func() {}), Random: rand.New(rand.NewPCG(1, 1)), Log: env.NewLog(h),
 		Logger: slog.New(slog.DiscardHandler), Counters: env.Counters{},
 	}
-	h.Recovery = New(environment, h, replica.New(addresses, environment.Log), h, func() bool { return true })
+	h.Recovery = New(environment, h, h, replica.New(addresses, environment.Log), h, h, func() bool { return true })
 	h.Start(messaging.Peer{Node: 1, Name: "h1", Site: "a"})
 	require.NoError(t, h.replica.StoreGenesis(&replica.Genesis{Cluster: 1, Block: addresses}, 1))
 	require.NoError(t, errors.Join(h.replica.StoreEpoch(createEpoch(1, 2, 3), 1), h.replica.StoreEpoch(createEpoch(4, 5, 6), 1)))
@@ -430,7 +432,7 @@ func TestPollAwaitsRecentVotersAndUnfencedMembersOfClosedDomains(t *testing.T) {
 }
 
 func TestHostAnswersWithinMaxSpreadUnlessItIsStale(t *testing.T) {
-	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}, []hostid.ID{createID(4)}, true}}, "restored": nil} {
+	for staleReason, expected := range map[string][]any{"": {recoveryAnswer{5, "h1", "a", true, []hostid.Domain{7}, []hostid.ID{createID(4)}, true, 0}}, "restored": nil} {
 		h := newMockHost(t)
 		require.NoError(t, h.handlePoll(2, &recoveryPoll{ID: 5, Spread: time.Hour}))
 		h.hasLeft, h.staleReason = true, staleReason

@@ -48,6 +48,8 @@ type recoveryAnswer struct {
 	Recipients []hostid.ID `cbor:"6,keyasint,omitempty"`
 	// NeedsInspection means that the host may have lost its data directory while its containers kept running.
 	NeedsInspection bool `cbor:"7,keyasint,omitempty"`
+	// Token, unless 0, means that the host is unconfirmed. It is random, so an inventoryProof for an earlier process does not count.
+	Token uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // fleetPoll holds the answers to one poll, and the state before it.
@@ -58,6 +60,8 @@ type fleetPoll struct {
 	epochs   []*epoch.Epoch
 	answers  map[hostid.Node]*recoveryAnswer
 	answered paxos.NodeSet
+	// unconfirmed holds the answers with a Token, whose hosts answers and answered lack.
+	unconfirmed map[hostid.Node]*recoveryAnswer
 	// roundTrip is the longest time that an answer has taken.
 	roundTrip time.Duration
 	// known and closed are the state at finishedAt, which precedes the inventory. known holds the nodes with an answer or a row.
@@ -86,7 +90,7 @@ func (r *Recovery) PollFleet(done func(api.RecoverPoll, error)) {
 func (r *Recovery) storeFinishedPoll(poll *fleetPoll, answered paxos.NodeSet) {
 	poll.answered, poll.finishedAt = answered, r.environment.Now()
 	poll.known, poll.closed = maps.Clone(answered), collectClosedState(r.replica, poll.answers)
-	for _, node := range r.listKnownNodes() {
+	for _, node := range slices.AppendSeq(r.listKnownNodes(), maps.Keys(poll.unconfirmed)) {
 		poll.known[node] = true
 	}
 	r.finishedPolls = appendWithinLimit(r.finishedPolls, poll)
@@ -95,9 +99,18 @@ func (r *Recovery) storeFinishedPoll(poll *fleetPoll, answered paxos.NodeSet) {
 // startQuery completes question, so that it stores its answers in poll.
 func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnswer]) (id uint64) {
 	question.SpreadsAnswers = true
+	poll.unconfirmed = make(map[hostid.Node]*recoveryAnswer)
 	startedAt := r.environment.Now()
 	question.BuildRequest = func(id uint64, spread time.Duration) any { return recoveryPoll{id, spread} }
 	question.HandleAnswer = func(from hostid.Node, answer *recoveryAnswer) (bool, error) {
+		if answer.Token != 0 {
+			if poll.unconfirmed[from] == nil {
+				poll.roundTrip = max(poll.roundTrip, r.environment.Now()-startedAt)
+			}
+			poll.unconfirmed[from] = answer
+			return false, nil
+		}
+		delete(poll.unconfirmed, from)
 		poll.answers[from], poll.roundTrip = answer, max(poll.roundTrip, r.environment.Now()-startedAt)
 		return true, nil
 	}
@@ -107,12 +120,14 @@ func (r *Recovery) startQuery(poll *fleetPoll, question query.Query[recoveryAnsw
 // repeatPoll follows the inventory, and replaces the answers of poll with new ones from the nodes that were
 // known before it. Each host of poll.answers that has not left therefore existed when the inventory was read.
 func (r *Recovery) repeatPoll(poll *fleetPoll, done func()) {
-	targets := slices.Sorted(maps.Keys(poll.answered))
+	targets := slices.Sorted(maps.Keys(poll.collectAllAnswers()))
 	poll.answers = make(map[hostid.Node]*recoveryAnswer, len(targets))
 	// A presence check would wait for the links of each host that has died since, while further hosts come and go.
 	timeout := max(pollTimeout, min(2*poll.roundTrip, messaging.MaxPresenceWait))
 	r.startQuery(poll, query.Query[recoveryAnswer]{Targets: targets, IsBroadcast: true, Timeout: timeout, Done: func(result query.Result) {
-		maps.DeleteFunc(poll.answers, func(node hostid.Node, _ *recoveryAnswer) bool { return !poll.known[node] })
+		isUnknown := func(node hostid.Node, _ *recoveryAnswer) bool { return !poll.known[node] }
+		maps.DeleteFunc(poll.answers, isUnknown)
+		maps.DeleteFunc(poll.unconfirmed, isUnknown)
 		poll.answered = result.Answered
 		done()
 	}})
@@ -162,9 +177,13 @@ func removeElement[T any](elements *[]*T, matches func(*T) bool) *T {
 func (r *Recovery) handlePoll(from hostid.Node, message *recoveryPoll) error {
 	spread := min(max(message.Spread, 0), query.MaxSpread)
 	r.environment.AfterFunc(r.environment.DrawDelay(spread), func() {
-		if r.member.StaleReason() == "" {
+		switch {
+		case r.member.StaleReason() != "":
+		case !r.verifier.IsConfirmed():
+			r.sendUnconfirmedAnswer(from, message.ID)
+		default:
 			r.network.Send(from, messaging.KindRecoveryAnswer, recoveryAnswer{
-				message.ID, r.self.Name, r.self.Site, r.member.HasLeft(), r.member.ListFrozenDomains(), r.member.ListDroppedExportRecipients(), r.needsInspection(),
+				message.ID, r.self.Name, r.self.Site, r.member.HasLeft(), r.member.ListFrozenDomains(), r.member.ListDroppedExportRecipients(), r.needsInspection(), 0,
 			})
 		}
 	})

@@ -30,12 +30,18 @@ type Membership interface {
 
 // Recovery is one host's part in recoveries.
 type Recovery struct {
-	environment     *env.Environment
-	network         messaging.Network
+	environment *env.Environment
+	network     messaging.Network
+	// unheldNetwork also carries the messages of an unconfirmed host.
+	unheldNetwork   messaging.Network
+	verifier        Verifier
 	replica         *replica.Replica
 	member          Membership
 	self            messaging.Peer
 	needsInspection func() bool
+
+	// token, unless 0, is the recoveryAnswer.Token of this process.
+	token uint64
 
 	queries *query.Client[recoveryAnswer]
 	// finishedPolls holds the polls that wait for their inventory, oldest first.
@@ -46,13 +52,20 @@ type Recovery struct {
 
 // New returns a component that is idle until Start. needsInspection reports
 // whether an interface of the host may have an address without an allocation.
-func New(environment *env.Environment, network messaging.Network, state *replica.Replica, member Membership, needsInspection func() bool) *Recovery {
-	r := &Recovery{environment: environment, network: network, replica: state, member: member, needsInspection: needsInspection}
+func New(
+	environment *env.Environment, network, unheldNetwork messaging.Network, state *replica.Replica, member Membership, verifier Verifier, needsInspection func() bool,
+) *Recovery {
+	r := &Recovery{
+		environment: environment, network: network, unheldNetwork: unheldNetwork, replica: state, member: member, verifier: verifier, needsInspection: needsInspection,
+	}
 	r.queries = query.NewClient[recoveryAnswer](environment, network, messaging.KindRecoveryPoll)
-	messaging.Register(network, messaging.KindRecoveryPoll, r.handlePoll)
-	messaging.Register(network, messaging.KindRecoveryAnswer, func(from hostid.Node, answer *recoveryAnswer) error {
+	handleAnswer := func(from hostid.Node, answer *recoveryAnswer) error {
 		return r.queries.HandleAnswer(answer.PollID, from, answer)
-	})
+	}
+	messaging.Register(unheldNetwork, messaging.KindRecoveryPoll, r.handlePoll)
+	messaging.Register(network, messaging.KindRecoveryAnswer, handleAnswer)
+	messaging.Register(network, messaging.KindUnconfirmedAnswer, handleAnswer)
+	messaging.Register(unheldNetwork, messaging.KindInventoryProof, r.handleInventoryProof)
 	return r
 }
 

@@ -43,6 +43,7 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 	r.repeatPoll(poll, func() {
 		s.progress = r.continueProgress(request.PreviousPollID, poll)
 		s.compareInventory(request, func(err error) {
+			s.sendInventoryProofs(request.Inventory)
 			s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
 			done(s.result, err)
 		})
@@ -53,8 +54,8 @@ func (s *step) compareInventory(request Request, done func(error)) {
 	// Only a step that waits for acknowledgements passes the baseline on.
 	previous := s.progress.baseline
 	s.progress.baseline = nil
-	var unlisted []api.RecoverWait
-	s.machines, unlisted = pairInventory(request.Inventory, s.poll.answers)
+	s.machines, _ = pairInventory(request.Inventory, s.poll.answers)
+	_, unlisted := pairInventory(request.Inventory, s.poll.collectAllAnswers())
 	s.resolveSilentLines()
 	unlisted = append(unlisted, s.listUnlistedStorageFailures()...)
 	var err error

@@ -28,8 +28,6 @@ type HeldNetwork struct {
 	isHolding   bool
 	held        []heldMessage
 	heldBytes   int
-	// HandleRecoveryPoll, if not nil, is called when the poll of a recovery is held.
-	HandleRecoveryPoll func()
 }
 
 type heldMessage struct {
@@ -90,9 +88,6 @@ func (n *HeldNetwork) SetHandler(kind messaging.Kind, handler messaging.Handler)
 	n.Network.SetHandler(kind, func(from hostid.Node, payload []byte) error {
 		if !n.isHolding || kind.IsLiveness() {
 			return handler(from, payload)
-		}
-		if kind == messaging.KindRecoveryPoll && n.HandleRecoveryPoll != nil {
-			n.environment.Post(n.HandleRecoveryPoll)
 		}
 		n.holdMessage(len(payload), func() {
 			if handler(from, payload) != nil {

@@ -25,7 +25,7 @@ const (
 // hasCurrentWitnesses reports whether the confirmed witnesses cannot have been cut off for over MaxDowntime.
 // That does not matter to a host that has neither a row nor a range.
 func (v *Verifier) hasCurrentWitnesses() bool {
-	if v.progress.IsRecent || v.hasSeenRecovery || !v.isAdmitted(v.self.Node) || v.getOperatorValidity() > 0 || v.hasMajority() {
+	if v.progress.IsRecent || !v.isAdmitted(v.self.Node) || v.getOperatorValidity() > 0 || v.hasMajority() {
 		return true
 	}
 	if v.majorityQueryID == 0 {
@@ -34,10 +34,15 @@ func (v *Verifier) hasCurrentWitnesses() bool {
 	return false
 }
 
-// RecordRecovery tells that an operator has declared a majority to be gone for good, by running recover among the host's peers.
-func (v *Verifier) RecordRecovery() {
-	v.hasSeenRecovery = true
-	v.updatePhase()
+// awaitsInventory reports whether a recovery has closed the host's domain and every other one. The voters of
+// the domain that it has founded may be the outdated minority, so only RecordCompleteInventory shows that they are current.
+func (v *Verifier) awaitsInventory() bool {
+	takeover := v.state.Epoch(v.state.Closures().FindTakeoverDomain())
+	if takeover == nil || takeover.Closure.Since != 0 || takeover.IsReleased() || v.progress.IsRecent || v.getOperatorValidity() > 0 {
+		return false
+	}
+	hasOwnRow := func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(v.self.Node)) > 0 }
+	return v.isAdmitted(v.self.Node) && !slices.ContainsFunc(v.state.Epochs(), hasOwnRow)
 }
 
 // hasMajority also accepts the voters of another site, whose hosts are current although the host's own site may be lost.

@@ -154,21 +154,6 @@ func TestImageBesideARunningOutdatedHostAllocatesNoDuplicate(t *testing.T) {
 	requireStaleBeforeServing(t, cluster, hosts[0])
 }
 
-func TestRefusedRecoveryConfirmsNoImage(t *testing.T) {
-	t.Parallel()
-	cluster, hosts := startCluster(t, 5)
-	cluster.Isolate(hosts[1])
-	cluster.RunFor(time.Minute)
-	image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
-	hosts[0].CutPower()
-	cluster.ReplaceCuts(func() { cluster.Isolate(hosts[:2]...) })
-	hosts[0].ExcludeFromLedger()
-	hosts[0].RestoreOldDisk(image)
-	requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
-	require.ErrorIs(t, hosts[1].Recover().Wait().Err, simulator.ErrRecoveryIncomplete)
-	knownbug.ExpectFailure(t, "N620", findDuplicate(t, hosts[0], hosts[2], int(cluster.Block.Size())), "has allocated offset")
-}
-
 func TestRecoveryConfirmsAHostThatReachesOnlyAMinority(t *testing.T) {
 	t.Parallel()
 	cluster, hosts := startCluster(t, 5)

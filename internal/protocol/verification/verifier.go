@@ -130,7 +130,6 @@ type Verifier struct {
 	// voterReachedAt holds when each voter, or other target of askMajority, had a replica that the local one includes.
 	voterReachedAt  map[hostid.Node]time.Duration
 	majorityQueryID uint64
-	hasSeenRecovery bool
 	// operatorValidityEnd, unless 0, is the loop time until which an operator's confirmation replaces a majority.
 	operatorValidityEnd time.Duration
 	// wasRefused means that a running peer has refused this process, or an unconfirmed witness, at some time.
@@ -211,6 +210,9 @@ func (v *Verifier) findOtherEndpoint() (endpoint string) {
 // Progress returns the current progress.
 func (v *Verifier) Progress() Progress { return v.progress }
 
+// IsConfirmed reports whether the phase is Confirmed.
+func (v *Verifier) IsConfirmed() bool { return v.progress.Phase == Confirmed }
+
 // Confirmation describes what a host's witnesses could not rule out.
 type Confirmation struct {
 	// HasNewEndpoint means that the disk's host had another endpoint.
@@ -262,6 +264,8 @@ func (v *Verifier) ExplainPhase() string {
 	case v.progress.Phase == Blocked && v.progress.IsRecent:
 		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because a peer at %s accepts connections but has not answered",
 			cmp.Or(livePeer.Endpoint, "an unknown endpoint"))
+	case v.awaitsInventory():
+		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it was down for over %s, its site was closed, and a machine of the recovery's inventory has not answered", MaxDowntime)
 	case v.majorityQueryID != 0 && len(v.overlay.Neighbors()) > 0 && !v.hasMajority():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it was down for over %s, and reaches no majority of its site, so its peers may be outdated", MaxDowntime)
 	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
