@@ -73,6 +73,8 @@ type Replica struct {
 	ring    *ring.Ring
 	epochs  []*epoch.Epoch
 	flags   Flags
+	// isPartial is local to this host.
+	isPartial bool
 
 	closures   *epoch.Closures
 	openEpochs []*epoch.Epoch

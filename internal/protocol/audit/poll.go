@@ -102,6 +102,8 @@ func (a *Auditor) CheckReady() error {
 	switch {
 	case a.state.Genesis() == nil:
 		return errNoCluster
+	case a.state.IsPartial():
+		return api.NewError(api.NotReady, "%v", a.state.CheckWhole())
 	case a.queries.CountRunning() >= maxPollCount:
 		return api.NewError(api.NotReady, "the host already runs %d fleet-wide queries; retry shortly", maxPollCount)
 	}
@@ -110,7 +112,7 @@ func (a *Auditor) CheckReady() error {
 
 // checkRingComplete is CheckReady for a question that needs the owner of every address.
 func (a *Auditor) checkRingComplete() error {
-	if a.state.Ring().CountOwned(hostid.ID{}) > 0 {
+	if !a.state.IsPartial() && a.state.Ring().CountOwned(hostid.ID{}) > 0 {
 		return errNoCluster
 	}
 	return a.CheckReady()

@@ -63,6 +63,8 @@ type identityKeeper struct {
 	// isSynchronized means that, since the process started, the replica has
 	// included that of a peer in the cluster.
 	isSynchronized bool
+	// mayJoinEarly means that this process has drawn the node ID, and that the supplier of the site's tables has no row for it.
+	mayJoinEarly bool
 	// stalled holds, oldest first, the epochs under which a first admission of this process has timed out.
 	stalled []header
 	// needsInspection is the argument of SetInspectionCheck, or nil.
@@ -225,7 +227,7 @@ func (k *identityKeeper) needsAdmission() bool {
 	switch k.Phase {
 	case phaseNone:
 		// With an incomplete replica, a founder could mistake itself for a joiner.
-		return k.isSynchronized && (k.mayJoin == nil || k.mayJoin())
+		return (k.isSynchronized || k.mayJoinEarly) && (k.mayJoin == nil || k.mayJoin())
 	case phaseAdmitted:
 		return !k.isEligible()
 	default:

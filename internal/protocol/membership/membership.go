@@ -130,6 +130,9 @@ func (m *Membership) MarkSynchronized() {
 	}
 }
 
+// AllowEarlyAdmission lets a host that is no founder, and whose node ID no record can name, take an identity under the next table of its site.
+func (m *Membership) AllowEarlyAdmission() { m.identity.mayJoinEarly = true }
+
 func (m *Membership) handleEveryEpoch() {
 	for _, newest := range m.replica.AllEpochs() {
 		if m.isRunning() {

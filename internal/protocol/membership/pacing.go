@@ -67,6 +67,9 @@ func (a *admitter) drawFirstRequestDelay() time.Duration {
 		return time.Duration(share * float64(massJoinWindow))
 	case newest == nil:
 		return a.environment.DrawDelay(domainRequestJitter)
+	case a.identity.Phase == phaseNone && a.identity.mayJoinEarly:
+		// No common event has caused this request, so the hosts' launches spread it.
+		return 0
 	case a.identity.Phase == phaseNone && a.fetchStartedAt != 0:
 		// The ring of a large fleet takes about as long as the delay, so the two overlap.
 		return max(0, a.fetchStartedAt+a.environment.DrawDelay(computeJitterWindow(newest))-a.environment.Now())

@@ -71,6 +71,8 @@ type Config struct {
 	ScaledHostCount int
 	// MaxVoterCount, if not zero, lets a small simulated site have members that do not vote.
 	MaxVoterCount int
+	// LargeSiteMemberCount, if not zero, lets a small simulated site admit hosts before they have the whole replica.
+	LargeSiteMemberCount int
 	// HandleStale is called once, on the loop, when a peer proves that the
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, archive its state and start an empty one.
@@ -118,6 +120,8 @@ type Node struct {
 	incarnation uint64
 	published   publishedState
 	lifecycle
+
+	wholeReplicaObservers []func()
 }
 
 // New returns a node with empty state that is idle until Start.
@@ -198,7 +202,8 @@ func (n *Node) Start(progress verification.Progress) error {
 	if err := n.migrateState(); err != nil {
 		return err
 	}
-	if n.stored.Node == 0 || n.mayBeClone(progress) {
+	hasNewNodeID := n.stored.Node == 0 || n.mayBeClone(progress)
+	if hasNewNodeID {
 		n.stored.Node, progress.Phase = 0, verification.Confirmed
 		n.Replica.SetIncarnation(ring.FirstIncarnation)
 	}
@@ -214,6 +219,7 @@ func (n *Node) Start(progress verification.Progress) error {
 	}
 	self := n.Peer()
 	n.Allocator.SetSite(n.config.Site)
+	n.startPartialReplica(hasNewNodeID)
 	n.startGate()
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
 	n.Replica.Subscribe(func(change replica.Change) {

@@ -25,6 +25,8 @@ type storedNode struct {
 	ProvisionalBoot allocator.Boot `cbor:"4,keyasint,omitempty"`
 	// ConfirmedBoot is the last boot in which the state was confirmed.
 	ConfirmedBoot allocator.Boot `cbor:"5,keyasint,omitempty"`
+	// IsPartial is replica.Replica.IsPartial.
+	IsPartial bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Restore replays one log entry. It does not retain payload.

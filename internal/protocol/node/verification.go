@@ -21,12 +21,12 @@ func (n *Node) ConfirmState() error {
 	return nil
 }
 
-// CheckConfirmed refuses an operation that needs the host's peers before one has confirmed its state.
+// CheckConfirmed refuses an operation that needs the host's peers before one has confirmed its state, or supplied the whole replica.
 func (n *Node) CheckConfirmed() error {
 	if explanation := n.Verifier.ExplainPhase(); explanation != "" {
 		return errors.New(explanation)
 	}
-	return nil
+	return n.Replica.CheckWhole()
 }
 
 // mayBeClone reports whether a rebooted host should draw a new Node: an image of a
@@ -71,6 +71,7 @@ func (n *Node) handleVerificationChange() {
 
 // handleFounded runs when this host has decided the first state, which is therefore current.
 func (n *Node) handleFounded() {
+	n.endPartialReplica()
 	n.Verifier.Confirm()
 	n.Membership.MarkSynchronized()
 }

@@ -123,7 +123,10 @@ func (o *Overlay) ExplainForeignCluster() string {
 
 // SetBoot sets the host's precedence over other processes with its Node.
 func (o *Overlay) SetBoot(boot messaging.Boot) {
-	o.Boot = boot
+	wasConfirmed := o.Boot.IsConfirmed()
+	if o.Boot = boot; boot.IsConfirmed() && !wasConfirmed {
+		o.gossip.AnnounceConfirmation()
+	}
 	o.topology.ScheduleMaintenance()
 }
 

@@ -82,6 +82,9 @@ func (v *Verifier) askWitness(index int) {
 }
 
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
+	if v.state.IsPartial() {
+		return nil // The replica may lack the record that proves the sender stale. The sender repeats its request.
+	}
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		QueryID: request.QueryID, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
 		IsRingBusy: v.activity.isBusy(v.environment), IsRefused: v.isRefused(), HasJustBooted: v.measureUptime() < MaxSpreadDuration,

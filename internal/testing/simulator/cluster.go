@@ -48,6 +48,8 @@ type Options struct {
 	IsMigrated bool
 	// MaxVoterCount limits the voters of a domain. The default is epoch.MaxVoterCount.
 	MaxVoterCount int
+	// LargeSiteMemberCount is that of node.Config.
+	LargeSiteMemberCount int
 	// HasFenceHook gives each host a hook that reports destroyed hosts, from
 	// EvidenceDelay after their destruction.
 	HasFenceHook  bool
@@ -142,6 +144,7 @@ func (c *Cluster) AddHost(site string) *Host {
 	return c.addHostOnMachine(c.Network.AddMachine(endpoint, site), node.Config{
 		Name: name, Site: site, Endpoint: endpoint, MachineID: "machine-" + name,
 		Block: c.Block, ReuseDelay: node.DefaultReuseDelay, FoundingVersion: c.Options.FoundingVersion, MaxVoterCount: c.Options.MaxVoterCount,
+		LargeSiteMemberCount: c.Options.LargeSiteMemberCount,
 	})
 }
 

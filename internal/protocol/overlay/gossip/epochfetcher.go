@@ -14,7 +14,7 @@ import (
 // lazyEpochDelay is how long the tree has to deliver an epoch of the host's own site that a lazy summary names.
 const lazyEpochDelay = 100 * time.Millisecond
 
-// firstStallTimeout replaces pullStallTimeout for a host without a genesis. Its answer has all member
+// firstStallTimeout replaces pullStallTimeout for a new host. Its answer has all member
 // tables, so a second query adds to the load that delays the first.
 const firstStallTimeout = 5 * time.Second
 
@@ -33,6 +33,7 @@ type epochFetcher struct {
 	waiting []*peerLink
 	// latest is the link that carried the most recent query.
 	latest *peerLink
+	firstFetch
 }
 
 // fetchState is what the local replica may lack of one peer's epochs.
@@ -92,6 +93,7 @@ func (f *epochFetcher) selectLazyDelay(numbers link.EpochNumbers) time.Duration 
 // holdMessage queues a message that names an epoch which the replica lacks.
 func (f *epochFetcher) holdMessage(l *peerLink, m *link.Message) error {
 	f.CountEvent("overlay.messages_held_for_epochs")
+	f.endDeferral()
 	f.queues.QueueMessage(&l.heldForEpochs, m)
 	return f.requireEpochs(l, m.Epochs, 0)
 }
@@ -117,21 +119,21 @@ func (f *epochFetcher) fetchEpochs() {
 			dueAt = max(dueAt, latest.epochsQueriedAt+f.selectStallTimeout(latest))
 		}
 		switch {
-		case l.hasEpochQuery || !f.lacksEpochs(l):
+		case l.hasEpochQuery || !f.lacksEpochs(l) || f.deferral.IsScheduled():
 		case now < dueAt:
 			f.task.ScheduleWithin(dueAt - now)
 		default:
 			f.CountEvent("overlay.epoch_queries")
 			f.latest, l.hasEpochQuery, l.epochsQueriedAt = l, true, now
 			f.links.ExpectAnswer()
-			f.links.SendFrame(l.Link, link.EncodeFrame(link.FrameQuery, Query{NeedsEpochs: true, Epochs: f.ListEpochNumbers()}))
+			f.links.SendFrame(l.Link, link.EncodeFrame(link.FrameQuery, f.buildQuery()))
 		}
 	}
 }
 
 // selectStallTimeout returns how long the query on l delays those on other links.
 func (f *epochFetcher) selectStallTimeout(l *peerLink) time.Duration {
-	if f.State.Genesis() == nil {
+	if f.State.Genesis() == nil || f.State.IsPartial() {
 		return firstStallTimeout + f.links.EstimateTableTime(l.Link)
 	}
 	return pullStallTimeout
@@ -156,8 +158,11 @@ func (f *epochFetcher) cancelFetch(l *peerLink) {
 	f.scheduleFetch()
 }
 
-func (f *epochFetcher) answerQuery(body *Query) Answer {
-	return Answer{Genesis: f.State.Genesis(), Epochs: f.epochs.listEpochUpdates(body.Epochs)}
+func (f *epochFetcher) answerQuery(l *peerLink, body *Query) Answer {
+	if tables := f.listSiteTables(l, body.Site); tables != nil {
+		return Answer{Genesis: f.State.Genesis(), Epochs: f.epochs.listEpochUpdates(tables, body.Epochs), SiteFlags: f.State.Flags()}
+	}
+	return Answer{Genesis: f.State.Genesis(), Epochs: f.epochs.listEpochUpdates(f.State.AllEpochs(), body.Epochs)}
 }
 
 // handleAnswer stores the genesis and the epochs in one event, so that a
@@ -165,7 +170,13 @@ func (f *epochFetcher) answerQuery(body *Query) Answer {
 func (f *epochFetcher) handleAnswer(l *peerLink, body *Answer) error {
 	l.hasEpochQuery = false
 	f.scheduleFetch()
+	if body.SiteFlags != 0 {
+		f.beginPartialReplica()
+	}
 	if err := f.State.StoreGenesis(body.Genesis, l.ID); err != nil || l.IsClosed {
+		return err
+	}
+	if err := f.State.SetFlags(body.SiteFlags, l.ID); err != nil {
 		return err
 	}
 	if len(body.Epochs) == 0 && f.lacksEpochs(l) {

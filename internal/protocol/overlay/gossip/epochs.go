@@ -88,11 +88,11 @@ func countUpdateBytes(updates []EpochUpdate) int {
 	return byteCount
 }
 
-// listEpochUpdates returns updates for a peer that has the epochs peerNumbers.
-func (e *epochExchange) listEpochUpdates(peerNumbers link.EpochNumbers) []EpochUpdate {
+// listEpochUpdates returns the updates to tables for a peer that has the epochs peerNumbers.
+func (e *epochExchange) listEpochUpdates(tables []*epoch.Epoch, peerNumbers link.EpochNumbers) []EpochUpdate {
 	var updates []EpochUpdate
 	byteCount := 0
-	for _, newest := range e.State.AllEpochs() {
+	for _, newest := range tables {
 		var chain []EpochUpdate
 		if baseNumber, found := peerNumbers[newest.Domain]; found {
 			if baseNumber >= newest.Number {

@@ -44,6 +44,10 @@ func New(links *link.Table, queues *link.MessageQueues, observers *link.Observer
 	}
 	r.tree.task = env.NewTask(r.Environment, r.tree.updateTree)
 	r.fetcher.task = env.NewTask(r.Environment, r.fetcher.fetchEpochs)
+	r.fetcher.firstFetch = firstFetch{largeSiteMemberCount: DefaultLargeSiteMemberCount, deferral: env.NewTask(r.Environment, func() {
+		r.fetcher.scheduleFetch()
+		r.pulls.schedulePulls()
+	})}
 	r.waves.task = env.NewTask(r.Environment, r.waves.startWave)
 	r.pulls.task = env.NewTask(r.Environment, r.pulls.startPulls)
 	r.pushes.task = env.NewTask(r.Environment, r.pushes.flushDueLinks)

@@ -56,7 +56,8 @@ type puller struct {
 
 // pull is a state of the peer's replica that the local replica has to include.
 type pull struct {
-	hasGenesis bool
+	// isWhole means that the replica has a genesis, and that isWholeSource was true.
+	isWhole bool
 	flags      replica.Flags
 	digest     uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
@@ -116,6 +117,7 @@ func (p *puller) holdMessage(l *peerLink, m *link.Message) bool {
 		return false
 	}
 	p.CountEvent("overlay.messages_held")
+	p.fetcher.endDeferral()
 	if len(incomplete.held) == 0 {
 		incomplete.heldAt = p.Environment.Now()
 	}
@@ -163,13 +165,14 @@ func (p *puller) handleSummary(l *peerLink, body *Summary) error {
 		return errors.New("the summary of a non-empty replica has no cluster ID")
 	}
 	l.hasPeerSummary, l.PeerCluster = true, body.Cluster
+	p.waves.pushes.sendConfirmation(l)
 	// No later wave would bring these.
 	isBehind := body.Flags&^p.State.Flags() != 0 || (l == p.tree.parent && !p.State.History().Includes(body.Head))
 	// Outside the gossip, only a causal message needs the peer's ring.
 	isLazy := (body.IsLazy || !l.Purpose.IsGossip()) && !isBehind && (l.nextPull == nil || l.nextPull.isLazy)
 	next := p.requestPull(l)
 	next.isLazy, next.describedAt, next.head, next.peerEnd = isLazy, p.Environment.Now(), body.Head, body.End
-	next.hasGenesis, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0, body.Flags, body.Digest, false
+	next.isWhole, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0 && p.isWholeSource(l), body.Flags, body.Digest, false
 	next.timeoutCount = 0
 	l.peerHead, l.heldWaves = body.Head, nil
 	var delay time.Duration
@@ -212,7 +215,7 @@ func (p *puller) needsQuery(target *pull) bool {
 // if the link is outside the tree: a confirmed host that follows the waves needs no ring from a peer of the same tree.
 func (p *puller) postponePull(l *peerLink) bool {
 	next := l.nextPull
-	if !l.Purpose.IsGossip() || len(next.held) > 0 || next.flags&^p.State.Flags() != 0 ||
+	if !l.Purpose.IsGossip() || len(next.held) > 0 || p.State.IsPartial() || next.flags&^p.State.Flags() != 0 ||
 		(!l.hasReportedConnected && (!p.Boot.IsConfirmed() || p.waves.head == 0)) {
 		return false
 	}
@@ -238,7 +241,7 @@ func (p *puller) startPulls() {
 		p.waiting = slices.Insert(slices.Delete(p.waiting, index, index+1), 0, p.tree.parent)
 	}
 	for _, l := range p.waiting {
-		if l.IsClosed || l.activePull != nil || p.fetcher.lacksEpochs(l) {
+		if l.IsClosed || l.activePull != nil || p.fetcher.lacksEpochs(l) || p.fetcher.deferral.IsScheduled() {
 			continue
 		}
 		needsQuery := p.needsQuery(l.nextPull)
@@ -338,7 +341,7 @@ func (p *puller) completePull(l *peerLink) error {
 }
 
 func (p *puller) reportCompletedPull(l *peerLink, completed *pull) {
-	isConnected, isSynchronized := l.Purpose.IsGossip() && !l.hasReportedConnected, completed.hasGenesis && !l.hasReportedSynchronized
+	isConnected, isSynchronized := l.Purpose.IsGossip() && !l.hasReportedConnected, completed.isWhole && !l.hasReportedSynchronized
 	l.hasReportedConnected, l.hasReportedSynchronized = true, l.hasReportedSynchronized || isSynchronized
 	p.observers.ReportPull(l.Peer, isConnected, isSynchronized)
 }
@@ -354,7 +357,7 @@ func (p *puller) handleQuery(l *peerLink, body *Query) (err error) {
 	}
 	switch {
 	case body.NeedsEpochs:
-		reply = p.fetcher.answerQuery(body)
+		reply = p.fetcher.answerQuery(l, body)
 	case body.IsCatchUp:
 		reply, err = answerCatchUp(p.fetcher.epochs, l, body, pageSize)
 	case body.Vector != nil:

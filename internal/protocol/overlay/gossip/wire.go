@@ -62,6 +62,8 @@ type Query struct {
 	IncludedEnd uint64           `cbor:"11,keyasint,omitempty"`
 	Head        replica.WaveID   `cbor:"9,keyasint,omitempty"`
 	First       block.Offset     `cbor:"5,keyasint,omitempty"`
+	// Site, with NeedsEpochs, is that of a new host, which accepts an answer with only the tables of that site.
+	Site string `cbor:"20,keyasint,omitempty"`
 	// Only a daemon at cluster version 4 sends Vector instead of Bases, and IsAudit. Key 6 is also taken by it.
 	Vector  *compact.Update `cbor:"4,keyasint,omitempty"`
 	IsAudit bool            `cbor:"7,keyasint,omitempty"`
@@ -72,6 +74,8 @@ type Answer struct {
 	Genesis *replica.Genesis `cbor:"1,keyasint,omitempty"`
 	Epochs  []EpochUpdate    `cbor:"2,keyasint,omitempty"`
 	Ring    ringdiff.Answer  `cbor:"3,keyasint"`
+	// SiteFlags is set exactly if Epochs has only the tables of the query's Site. It holds the cluster flags.
+	SiteFlags replica.Flags `cbor:"20,keyasint,omitempty"`
 	// Page replaces Ring.Records if a catch-up has named Epochs.
 	Page compact.Update `cbor:"12,keyasint,omitzero"`
 	// Next is the First of the next query, or 0.

@@ -304,6 +304,7 @@ func (h *Handshaker) selectRedirect(request *Hello, accepted []*Link) string {
 func (h *Handshaker) establishLink(l *Link, remote *Hello) {
 	l.IsEstablished, l.EstablishedAt = true, h.Environment.Now()
 	l.Peer, l.PeerCluster, l.peerMemberCount = remote.Peer, remote.Cluster, int(remote.MemberCount)
+	l.IsPeerConfirmed = remote.Boot.IsConfirmed()
 	switch {
 	case l.Purpose.IsGossip():
 		h.recordPeerBoot(remote)

@@ -80,6 +80,10 @@ type Link struct {
 	sentPreamble Preamble
 	// receivedPreamble is nil once it is stored.
 	receivedPreamble *Preamble
+	// IsPeerPartial is the IsPartial of the last preamble. IsPeerConfirmed follows the hello and SendConfirmation.
+	IsPeerPartial, IsPeerConfirmed bool
+	// HasOutdatedBoot means that this host has been confirmed since the link opened, and has not said so.
+	HasOutdatedBoot bool
 	// Unsent holds the messages that wait for a direct link to connect.
 	Unsent MessageQueue
 }

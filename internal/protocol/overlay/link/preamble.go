@@ -19,6 +19,10 @@ type Preamble struct {
 	Plan *block.Plan `cbor:"3,keyasint,omitempty"`
 	// Closures is nil until a domain is closed.
 	Closures *epoch.Closures `cbor:"4,keyasint,omitempty"`
+	// IsPartial is replica.Replica.IsPartial.
+	IsPartial bool `cbor:"5,keyasint,omitempty"`
+	// IsConfirmed is set only by SendConfirmation.
+	IsConfirmed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // buildPreamble returns the zero value while the host has no cluster.
@@ -26,7 +30,7 @@ func buildPreamble(state *replica.Replica) Preamble {
 	if state.Genesis() == nil {
 		return Preamble{}
 	}
-	result := Preamble{Cluster: state.Genesis().Cluster, Version: state.Version(), Closures: state.Closures()}
+	result := Preamble{Cluster: state.Genesis().Cluster, Version: state.Version(), Closures: state.Closures(), IsPartial: state.IsPartial()}
 	if state.Plan().Revision > 0 {
 		result.Plan = state.Plan()
 	}
@@ -73,8 +77,16 @@ func (t *Table) handlePreamble(l *Link, body *Preamble) error {
 	if err := t.CheckCluster(l.Peer.Name, body.Cluster); err != nil {
 		return err
 	}
-	l.PeerCluster, l.receivedPreamble = body.Cluster, body
+	l.PeerCluster, l.IsPeerPartial, l.receivedPreamble = body.Cluster, body.IsPartial, body
+	l.IsPeerConfirmed = l.IsPeerConfirmed || body.IsConfirmed
 	return l.storePreamble(t.State)
+}
+
+// SendConfirmation tells the peer of l that this host has been confirmed since its hello.
+func (t *Table) SendConfirmation(l *Link) {
+	body := buildPreamble(t.State)
+	body.IsConfirmed = true
+	t.SendFrame(l, EncodeFrame(FramePreamble, body))
 }
 
 // checkVersion returns an error if a daemon that supports up to maxVersion must not link to a host at clusterVersion.

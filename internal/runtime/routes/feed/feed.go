@@ -20,7 +20,7 @@ type Feed struct {
 	// local signals the changes to the local host's ranges, and fleet those to any range.
 	local, fleet changeSignal
 	ownedCount   int
-	// changes is nil until the first DescribeOwnership.
+	// changes is nil until DescribeOwnership has returned a known ownership.
 	changes *routeChanges
 }
 
@@ -31,6 +31,7 @@ func New(environment *env.Environment, host *node.Node) *Feed {
 	f := &Feed{environment: environment, host: host, local: origin, fleet: origin, ownedCount: -1}
 	host.Membership.Subscribe(f.local.notifySubscribers)
 	host.Endpoints.Subscribe(f.handleMove)
+	host.SubscribeToWholeReplica(f.local.notifySubscribers)
 	host.Replica.Subscribe(f.handleChange)
 	return f
 }
@@ -93,8 +94,10 @@ func (f *Feed) DescribeOwnership(config routes.Config, query routes.Query, hasLe
 	if config.Mode.RoutesToPeers() || config.HasTunnel() {
 		ownership.FleetChange = f.fleet.watchNextChange()
 	}
-	ownership.IsKnown = (!self.IsZero() || hasLeft) && state.Genesis() != nil
+	// A partial ring would delete the routes that an earlier identity has left for running containers.
+	ownership.IsKnown = (!self.IsZero() || hasLeft) && state.Genesis() != nil && !state.IsPartial()
 	if !ownership.IsKnown {
+		f.changes = nil
 		return ownership
 	}
 	isComplete := query.IsComplete || changes == nil || changes.isUnbounded || changes.self != self || hasLeft

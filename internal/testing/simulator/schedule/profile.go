@@ -86,6 +86,7 @@ func drawProfile(seed uint64) profile {
 	if p.options.FoundingVersion == replica.Version5 {
 		p.options.FoundingVersion = drawChoice(random, replica.Version5, replica.Version6, replica.Version6)
 	}
+	p.options.LargeSiteMemberCount = drawChoice(random, 0, 1, 1)
 	p.drawQuorumActions()
 	p.drawSlowHostActions()
 	return p

@@ -1,0 +1,21 @@
+package replica
+
+import "errors"
+
+// FeatureEarlyAdmission admits a new host while its replica is partial. An older daemon would take that host for a witness.
+const FeatureEarlyAdmission = Feature(Version6)
+
+// IsPartial reports whether the host has begun its admission with only its own site's member tables, and has not
+// included a whole replica since. Every record of a partial replica is valid, but the absence of one proves nothing.
+func (r *Replica) IsPartial() bool { return r.isPartial }
+
+// SetPartial sets the result of IsPartial. Package node logs it.
+func (r *Replica) SetPartial(isPartial bool) { r.isPartial = isPartial }
+
+// CheckWhole refuses an operation that needs every member or every owner while the replica is partial.
+func (r *Replica) CheckWhole() error {
+	if r.isPartial {
+		return errors.New("the host has just joined, and is still fetching the cluster's state; retry shortly, or use another host")
+	}
+	return nil
+}

@@ -1,0 +1,15 @@
+package mutation
+
+func init() { Mutations = append(Mutations, partialMutations...) }
+
+const scenarioPackage = "internal/testing/simulator/scenario"
+
+// partialMutations remove the rules for a host that is admitted before it has the whole replica.
+var partialMutations = []Mutation{
+	removeTestedRule("partial-replica-is-not-logged", Test{scenarioPackage, "TestJoinerServesBeforeItHasTheRing"},
+		Edit{"protocol/node/partial.go", "n.Replica.SetPartial(n.stored.IsPartial)", ""}),
+	removeTestedRule("partial-replica-synchronizes-a-peer", Test{scenarioPackage, "TestPartialHostSynchronizesNoPeer"},
+		Edit{"protocol/overlay/gossip/firstfetch.go", "return !l.IsPeerPartial && ", "return "}),
+	removeTestedRule("old-disk-completes-a-partial-replica", Test{scenarioPackage, "TestPartialHostConfirmsNoOldDisk"},
+		Edit{"protocol/overlay/gossip/firstfetch.go", "(l.IsPeerConfirmed || ", "(true || "}),
+}

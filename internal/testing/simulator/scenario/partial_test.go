@@ -1,0 +1,150 @@
+package scenario
+
+import (
+	"testing"
+	"time"
+
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/simulator"
+)
+
+// runWithLargeSites founds sites "a" and "b" of four and three hosts, which count as large. Each has finished a round.
+func runWithLargeSites(t *testing.T, options simulator.Options, steps func(s *script, a, b []*host)) {
+	options.LargeSiteMemberCount = 3
+	runScript(t, options, func(s *script) {
+		a, b := s.AddHosts("a", 4), s.AddHosts("b", 3)
+		s.Bootstrap()
+		a, b = append(a, s.AddHost("a")), append(b, s.AddHost("b"))
+		s.requireServing(a[4], b[3])
+		s.RunFor(settleTime)
+		steps(s, a, b)
+	})
+}
+
+// addPartialHost adds a host to site "a", which gets no answer to any query after its first.
+func (s *script) addPartialHost() *host {
+	members, joiner := s.FilterHosts((*host).IsRunning), s.AddHost("a")
+	s.waitUntil("the joiner has member tables", func() bool { return joiner.IsRunning() && joiner.Node.Replica.Genesis() != nil })
+	for _, member := range members {
+		member.IgnoreQueries()
+	}
+	return joiner
+}
+
+func (s *script) answerQueries() {
+	for _, running := range s.FilterHosts((*host).IsRunning) {
+		running.AnswerQueries()
+	}
+}
+
+func lacksOwners(observer *host) bool { return countOwned(observer, hostid.ID{}) > 0 }
+
+func TestJoinerServesBeforeItHasTheRing(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{IsMigrated: true}, func(s *script, _, b []*host) {
+		held, free := b[0].AllocateNext().Wait().Result, selectSpan(b[1], 2).First
+		joiner := s.addPartialHost()
+		startedAt := s.Now()
+		s.NoError(joiner.AllocateNext().Wait().Err)
+		s.Less(s.Now()-startedAt, 20*time.Millisecond)
+		for range 2 {
+			s.True(lacksOwners(joiner))
+			s.Len(joiner.Node.Replica.Epochs(), 1)
+			s.ErrorContains(joiner.CheckFleet().Wait().Err, "still fetching")
+			s.ErrorContains(joiner.Leave().Wait().Err, "still fetching")
+			s.ErrorContains(joiner.Reclaim(true, b[0].ID()).Wait().Err, "still fetching")
+			s.ErrorIs(joiner.Claim(held).Wait().Err, allocator.ErrNotOwned)
+			s.NoError(joiner.AllocateNext().Wait().Err)
+			joiner.Crash()
+			joiner.Start()
+		}
+		s.answerQueries()
+		joiner.Crash() // Its queries are lost.
+		joiner.Start()
+		s.ErrorIs(joiner.Claim(held).Wait().Err, allocator.ErrAddressInUse)
+		s.NoError(joiner.Claim(free).Wait().Err)
+		s.False(joiner.Node.Replica.IsPartial())
+		s.requireRecovery()
+	})
+}
+
+func TestJoinerStaysPartialAfterACrashAtAnyPointOfItsFetch(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, _, _ []*host) {
+		joiner := s.AddHost("a")
+		s.waitUntil("the joiner has the ring", func() bool { return joiner.IsServing() && !joiner.Node.Replica.IsPartial() })
+		joiner.Destroy()
+		for lastSequence := uint64(1); lastSequence <= joiner.Disk.LastSequence(); lastSequence++ {
+			crashed := s.AddHost("a")
+			s.RunUntil(time.Second, func() bool { return crashed.Disk.LastSequence() >= lastSequence })
+			crashed.CrashKeeping(max(0, crashed.Disk.CountUnsynced()-int(crashed.Disk.LastSequence()-min(lastSequence, crashed.Disk.LastSequence()))))
+			crashed.Start()
+			state := crashed.Node.Replica
+			s.True(state.Genesis() == nil || state.IsPartial() || !lacksOwners(crashed), "after entry %d", lastSequence)
+			s.waitUntil("the joiner has the ring", func() bool { return crashed.IsServing() && !crashed.Node.Replica.IsPartial() })
+			s.False(lacksOwners(crashed))
+			s.NoError(crashed.Leave().Wait().Err)
+		}
+	})
+}
+
+// The second joiner's only source is the first.
+func TestPartialHostSynchronizesNoPeer(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, _, _ []*host) {
+		first := s.addPartialHost()
+		s.SetSeeds(first)
+		second := s.AddHost("a")
+		s.waitUntil("the second joiner runs", second.IsRunning)
+		s.NoError(second.AllocateNext().Wait().Err)
+		s.RunFor(time.Second)
+		s.True(lacksOwners(second) && second.Node.Replica.IsPartial())
+		s.answerQueries()
+		s.requireRecovery()
+		s.False(first.Node.Replica.IsPartial() || second.Node.Replica.IsPartial())
+	})
+}
+
+// The image lacks a move. The joiner has never seen its record, and can fetch only the image's ring.
+func TestPartialHostConfirmsNoOldDisk(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, _, b []*host) {
+		restored := b[3]
+		image := restored.Disk.CopyImage()
+		s.NoError(b[0].Claim(selectSpan(restored, 0).First).Wait().Err)
+		restored.CutPower()
+		joiner := s.addPartialHost()
+		s.NoError(joiner.AllocateNext().Wait().Err)
+		s.waitForState(joiner, joiner.ID(), epoch.Active)
+		s.RunFor(time.Second)
+		s.Isolate(joiner, restored)
+		s.SetSeeds(joiner)
+		restored.RestoreOldDisk(image)
+		restored.ExcludeFromLedger() // It serves provisionally.
+		s.RunFor(promisedTimeout)
+		s.False(lacksOwners(joiner))
+		s.NotEqual(verification.Confirmed, restored.Node.Verifier.Progress().Phase)
+		s.True(joiner.Node.Replica.IsPartial())
+	})
+}
+
+// Every link of the joiner opens before its peer is confirmed.
+func TestPartialHostCompletesItsReplicaAfterAllPeersHaveRebooted(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, a, b []*host) {
+		joiner := s.addPartialHost()
+		s.NoError(joiner.AllocateNext().Wait().Err)
+		for _, member := range append(a, b...) {
+			member.Reboot()
+		}
+		s.True(s.RunUntil(5*time.Second, func() bool { return !joiner.Node.Replica.IsPartial() }))
+		s.requireRecovery()
+	})
+}
+
+func TestJoinerFetchesTheRingFirstBelowVersion6(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{FoundingVersion: replica.Version5}, func(s *script, _, _ []*host) {
+		joiner := s.addPartialHost()
+		s.ErrorIs(joiner.AllocateNext().Wait().Err, allocator.ErrNotReady)
+		s.Zero(s.SumCounters()["overlay.site_tables_first"])
+	})
+}
