@@ -58,8 +58,8 @@ type puller struct {
 type pull struct {
 	// isWhole means that the replica has a genesis, and that isWholeSource was true.
 	isWhole bool
-	flags      replica.Flags
-	digest     uint64
+	flags   replica.Flags
+	digest  uint64
 	// isDigestUnknown means that the peer's ring has changed since digest.
 	isDigestUnknown bool
 	// head is a wave that the peer includes, and peerEnd the index of its History that it has described last.

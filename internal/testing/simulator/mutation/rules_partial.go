@@ -12,4 +12,7 @@ var partialMutations = []Mutation{
 		Edit{"protocol/overlay/gossip/firstfetch.go", "return !l.IsPeerPartial && ", "return "}),
 	removeTestedRule("old-disk-completes-a-partial-replica", Test{scenarioPackage, "TestPartialHostConfirmsNoOldDisk"},
 		Edit{"protocol/overlay/gossip/firstfetch.go", "(l.IsPeerConfirmed || ", "(true || "}),
+	removeTestedRule("partial-host-is-a-witness", Test{scenarioPackage, "TestPartialHostConfirmsNoOldDisk"},
+		Edit{"protocol/verification/answers.go", "if v.state.IsPartial() {", "if false {"},
+		Edit{"protocol/overlay/gossip/firstfetch.go", "return !l.IsPeerPartial && ", "return "}),
 }

@@ -1,0 +1,2 @@
+/* Two joiners serve before they have the ring, while an old image boots. */
+#include "../identity/partial.pml"
