@@ -7,6 +7,7 @@
 1. **In `zones`, with 16,000 daemons and 1,600 joiners, how far is each phase and each kind of start from the hardware's limit, and what fills the difference?** Earlier runs recorded only a start's total time, so "the machines were slow" was an inference. Every host receives every record, so a smaller fleet has other costs. The daemons need about 1 TB of memory: 140 machines of 8 cores, at 16 daemons per core.
 2. **At what start rate does the fleet break, and why? At what fill, with 60 ms between its sites?** Every host merges every record, and the root limits a wave to 3,072 spans. Both limits depend on the fleet's rate of records and not on its size, so 4,000 daemons at the fleet-wide rates of 16,000 can show them. One machine cannot: 32 cores hold 1,800 daemons at the base rate. That needs 35 machines of 8 cores, at the same density.
 3. **On the release's commit, with the changes to joins and to overload, what are the figures of question 1?** The seeds' load and the tree's churn appear only with 1,600 joiners among 16,000 hosts. If the protocol has changed where `zones-faults` exercises it: **does that preset still pass?**
+4. **After the changes to grants, moves, waves and joins, how far is whatever needs a peer from its limit, at full size and with real delays?** One machine shows the mechanisms with 130 daemons behind a proxy, but 13 bursting hosts saturate its share of the processors, and it has neither a large ring nor a deep tree. Three runs answer it: the burst with a machine for each of the 200 bursting hosts (232 machines), `fill-ramp` with 4,000 daemons (35), and `zones` with delay between the zones (140). Six small machines first test the scripts.
 
 ## The table
 
