@@ -11,3 +11,17 @@
 **Test.** `TestRepairAfterAFlushKeepsTheRulesOfAnOverlappingAddFirst` runs both interleavings.
 
 **Cost.** A rewrite now leaves rules without a usable record first instead of last. That matters only for a shared port, if the runtime directory is full or was just deleted, or until the scan removes a mapping to a released address.
+
+## The repair overwrote the record of a concurrent ADD
+
+**Found by.** A model that read the fix. A unit test then reproduced it.
+
+**Symptom.** The repair read the records while an ADD had none, and wrote a recovered one after the ADD had written its own. A first ADD's record then had an older time, so the next flush gave its port to an earlier container. A repeated ADD with other ports lost its record, and with it its ports at a flush before the next repair.
+
+**Fix.** An ADD renames its record into place. The recovery writes only a file that has no mapping, and undoes its write through the same descriptor, so it never changes an ADD's file.
+
+**Rejected.** A lock between the two would let a paused daemon block ADD and DEL.
+
+**Tests.** `TestRepairKeepsTheRecordOfAnOverlappingAdd` and `TestRecoveryCannotEmptyARecordThatAnAddHasWrittenSince`.
+
+**Cost.** One rename on a tmpfs for each ADD with ports. An undone recovery leaves an empty record until its interface is gone.

@@ -3,6 +3,7 @@ package hostport
 import (
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,6 +17,9 @@ import (
 // recordDirectoryName has one file for each owner, with a line for the uptime and one for each mapping.
 // Like the rules, it lasts until a reboot.
 const recordDirectoryName = "port-mappings"
+
+// temporarySuffix marks a record that is being written. No interface has a colon in its name.
+const temporarySuffix = ":new"
 
 // record is the saved argument of a SetMappings.
 type record struct {
@@ -38,7 +42,9 @@ func listRecords(runtimeDirectory string) (records []record) {
 func ListOwners(runtimeDirectory string) (owners []Owner) {
 	files, _ := os.ReadDir(filepath.Join(runtimeDirectory, recordDirectoryName)) // It is absent until the first record.
 	for _, file := range files {
-		owners = append(owners, Owner{runtimeDirectory, file.Name()})
+		if !strings.HasSuffix(file.Name(), temporarySuffix) {
+			owners = append(owners, Owner{runtimeDirectory, file.Name()})
+		}
 	}
 	return owners
 }
@@ -60,15 +66,41 @@ func (o Owner) writeRecord(mappings []Mapping) error {
 	return record{o, uptime.Nano(), mappings}.writeFile()
 }
 
-func (r record) writeFile() error {
+func (r record) encodeContent() []byte {
 	content := append(strconv.AppendInt(nil, r.uptime, 10), '\n')
 	for _, mapping := range r.mappings {
 		content = append(append(content, mapping.String()...), '\n')
 	}
-	if err := os.MkdirAll(filepath.Dir(r.owner.getRecordPath()), 0o700); err != nil {
+	return content
+}
+
+// writeFile replaces the file, so that no descriptor from writeUnlessPresent refers to the new record.
+// A full directory leaves a record without mappings.
+func (r record) writeFile() error {
+	path := r.owner.getRecordPath()
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(r.owner.getRecordPath(), content, 0o600)
+	err := os.WriteFile(path+temporarySuffix, r.encodeContent(), 0o600)
+	return errors.Join(err, os.Rename(path+temporarySuffix, path))
+}
+
+// writeUnlessPresent returns the open file, or nil if that cannot be opened or already has a mapping.
+func (r record) writeUnlessPresent() *os.File {
+	path := r.owner.getRecordPath()
+	_ = os.MkdirAll(filepath.Dir(path), 0o700) // After an error, the open fails too.
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil
+	}
+	if content, err := io.ReadAll(file); err != nil || len(parseRecord(string(content))) > 0 {
+		_ = file.Close()
+		return nil
+	}
+	if file.Truncate(0) == nil {
+		_, _ = file.WriteAt(r.encodeContent(), 0) // While the runtime directory is full, each Repair tries again.
+	}
+	return file
 }
 
 func (o Owner) readRecord() record {

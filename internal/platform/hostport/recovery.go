@@ -2,6 +2,7 @@ package hostport
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -41,17 +42,22 @@ func buildMissingRecords(runtimeDirectory string, rules []rule, saved []record) 
 	return missing
 }
 
-// recoverRecords writes missing. A SetMappings may have replaced the rules since they were listed,
-// so it lists them again, and removes each record that differs from them.
+// recoverRecords writes missing. A SetMappings may have replaced the rules since they were listed, so it lists
+// them again, and empties each record that differs from them. It never changes a file that SetMappings has written.
 func (t *transaction) recoverRecords(missing []record) error {
-	for _, recovered := range missing {
-		_ = recovered.writeFile() // While the runtime directory is full, each Repair tries again.
+	files := make([]*os.File, len(missing))
+	for index, recovered := range missing {
+		files[index] = recovered.writeUnlessPresent()
 	}
 	listed, err := t.listOwnRules()
-	for _, recovered := range missing {
-		if !slices.Equal(recovered.mappings, listGroupMappings(listed, recovered.owner.HostInterface)) {
-			err = errors.Join(err, recovered.owner.removeRecord())
+	for index, recovered := range missing {
+		if files[index] == nil {
+			continue
 		}
+		if !slices.Equal(recovered.mappings, listGroupMappings(listed, recovered.owner.HostInterface)) {
+			err = errors.Join(err, files[index].Truncate(0))
+		}
+		_ = files[index].Close() // The file needs no durability.
 	}
 	return err
 }

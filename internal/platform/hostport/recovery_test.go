@@ -1,6 +1,7 @@
 package hostport
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -44,13 +45,20 @@ func TestRecoveredRecordsKeepThePrecedenceOfBothFamilies(t *testing.T) {
 	require.Equal(t, listMappings(rules), listMappings(restored))
 }
 
-func TestRecordOfRulesThatWereDeletedAfterTheListingIsRemoved(t *testing.T) {
+func TestRecordOfRulesThatWereDeletedAfterTheListingHasNoMappings(t *testing.T) {
 	directory := t.TempDir()
 	missing := buildMissingRecords(directory, buildListedRules("deleted", "10.32.0.1:80"), nil)
 	require.Len(t, missing, 1)
 	withoutRules := transaction{}
 	withoutRules.socket.Descriptor = -1
 	require.NoError(t, withoutRules.recoverRecords(missing))
-	require.DirExists(t, directory+"/"+recordDirectoryName)
-	require.Empty(t, ListOwners(directory))
+	require.Equal(t, []record{{owner: Owner{directory, "deleted"}}}, listRecords(directory))
+}
+
+func TestRecoveryCannotEmptyARecordThatAnAddHasWrittenSince(t *testing.T) {
+	owner, mappings := Owner{t.TempDir(), "repeated"}, listMappings(buildListedRules("repeated", "10.32.0.1:80"))
+	file := record{owner, 1, mappings}.writeUnlessPresent()
+	require.NoError(t, owner.writeRecord(mappings))
+	require.NoError(t, errors.Join(file.Truncate(0), file.Close()))
+	require.Equal(t, mappings, owner.readRecord().mappings)
 }

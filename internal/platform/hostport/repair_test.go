@@ -60,3 +60,40 @@ func TestRepairAfterAFlushKeepsTheRulesOfAnOverlappingAddFirst(t *testing.T) {
 		})
 	}
 }
+
+// Repair reads the records while the ADD has none, and recovers one after the ADD has written its own.
+func TestRepairKeepsTheRecordOfAnOverlappingAdd(t *testing.T) {
+	prerequisite.RequirePrograms(t, "nft")
+	for name, replacesMappings := range map[string]bool{"first ADD": false, "repeated ADD": true} {
+		t.Run(name, func(t *testing.T) {
+			netnstest.IsolateThread(t)
+			directory := t.TempDir()
+			first, firstMappings := createOwner(t, directory, "first", "10.32.0.1", 8080, 1)
+			last, lastMappings := createOwner(t, directory, "last", "10.32.0.2", 8080, 2)
+			setMappings(t, first, firstMappings)
+			require.NoError(t, exec.Command("nft", "flush", "ruleset").Run())
+			setMappings(t, last, lastMappings)
+			require.NoError(t, last.removeRecord())
+			continueAdd := sync.OnceFunc(func() {
+				if replacesMappings {
+					lastMappings = lastMappings[:1]
+					setMappings(t, last, lastMappings)
+				} else {
+					require.NoError(t, last.writeRecord(lastMappings))
+				}
+			})
+			isHolder := func(string, netip.Addr) bool {
+				continueAdd()
+				return true
+			}
+			require.NoError(t, Repair(directory, isHolder))
+			require.NoError(t, exec.Command("nft", "flush", "ruleset").Run())
+			require.NoError(t, Repair(directory, isHolder))
+			require.NoError(t, runTransaction(func(query *transaction) error {
+				listed, err := query.listOwnRules()
+				require.Equal(t, slices.Concat(lastMappings, firstMappings), listMappings(listed))
+				return err
+			}))
+		})
+	}
+}
