@@ -48,6 +48,7 @@ var nextSteps = map[Cause]string{
 	CauseOverlap:              "For init, change --cidr or --exclude of every daemon. For a new block, run `ringlet block add CIDR --exclude CIDR`.",
 	CauseRouteOverlap:         "If no other machine uses these addresses, repeat the command with --allow-routed.",
 	CausePlanUnconfirmed:      "`ringlet check` names the hosts that do not answer, and the next step.",
+	CausePlanChanged:          "Read the status again, and repeat the request if it still applies.",
 	CausePlanUndecided:        "The first row of `ringlet ranges` names that owner.",
 	CauseInvalidPlanChange:    "`ringlet block list`, `ringlet reservations` and `ringlet pool list` show the current plan.",
 	CauseUnknownSandboxes:     "Recreate those containers. If they have no address of the cluster, repeat the command with --ignore-sandboxes.",
@@ -56,6 +57,8 @@ var nextSteps = map[Cause]string{
 	CauseLastHost:             "To end the cluster, stop the daemon and run `ringlet reset`.",
 	CauseImportIncomplete: "Run `ringlet import PATH` there, or `ringlet import --empty` on a host without containers. " +
 		"`ringlet import --finish --force` skips this check, and lets their containers' addresses be handed out again.",
+	CauseRestrictedScans: "Run those daemons with `--scan all` and the packaged privileges, and repeat their imports. " +
+		"If their inputs list every running container, repeat this command with --ignore-sandboxes.",
 	CauseUpgradeUnconfirmed: "`ringlet cluster-version raise --force` skips this check. " +
 		"A host with an older daemon then loses its links, and serves only from its own space until it is upgraded.",
 

@@ -20,6 +20,7 @@ const (
 	CauseOverlap              Cause = "overlap"
 	CauseRouteOverlap         Cause = "route_overlap"
 	CausePlanUnconfirmed      Cause = "plan_unconfirmed"
+	CausePlanChanged          Cause = "plan_changed"
 	CausePlanUndecided        Cause = "plan_undecided"
 	CauseInvalidPlanChange    Cause = "invalid_plan_change"
 	CauseUnknownSandboxes     Cause = "unknown_sandboxes"
@@ -27,6 +28,7 @@ const (
 	CauseUnknownHost          Cause = "unknown_host"
 	CauseLastHost             Cause = "last_host"
 	CauseImportIncomplete     Cause = "import_incomplete"
+	CauseRestrictedScans      Cause = "restricted_scans"
 	CauseUpgradeUnconfirmed   Cause = "upgrade_unconfirmed"
 )
 

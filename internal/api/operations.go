@@ -63,6 +63,8 @@ type ImportFinishRequest struct {
 	Cancellation
 	// IsForced skips the check that every host has imported.
 	IsForced bool `json:"force,omitempty"`
+	// IgnoresSandboxes asserts that the inputs list every container that a restricted scan misses.
+	IgnoresSandboxes bool `json:"ignore_sandboxes,omitempty"`
 }
 
 // ImportFinishResult is the reply of ImportFinishPath.

@@ -116,7 +116,8 @@ func TestMigrationHandsOutNothingUntilEveryHostHasImported(t *testing.T) {
 	runOnHost(t, second, 0, "import", writeTemporaryFile(t, "10.32.0.3 db-1\n"))
 	second.Stop()
 	second.Start().WaitUntil("a peer", func(overview api.Overview) bool { return overview.NeighborCount > 0 })
-	runOnHost(t, first, 0, "import", "--finish")
+	require.Regexp(t, `(?s)"a-2" \(--scan is off\).*--ignore-sandboxes`, runOnHost(t, first, 1, "import", "--finish"))
+	runOnHost(t, first, 0, "import", "--finish", "--ignore-sandboxes")
 	for _, host := range []*daemontest.Host{first, second} {
 		host.WaitUntilServing()
 		require.NotContains(t, []string{"10.32.0.2", "10.32.0.3", "10.32.9.9"}, host.MustAllocate("new").String())

@@ -40,6 +40,8 @@ func (app *application) newImportCommand() *cobra.Command {
 				return errors.New("--finish takes no PATH; import on every host first, then run `ringlet import --finish` once")
 			case values.isFinish:
 				return app.finishImport(command.Context(), values.finish)
+			case values.finish.IgnoresSandboxes:
+				return errors.New("--ignore-sandboxes needs --finish; a host's import accepts sandboxes with --force")
 			}
 			return app.importPaths(command, paths, values)
 		},
@@ -52,6 +54,7 @@ func (app *application) newImportCommand() *cobra.Command {
 	flags.BoolVar(&values.isEmpty, "empty", false, "accept that this host has no allocations to import")
 	flags.BoolVar(&values.isFinish, "finish", false, "let the cluster hand out addresses, if every host has imported")
 	flags.BoolVar(&values.finish.IsForced, "force", false, "accept sandboxes and host-local records whose addresses the input lacks; with --finish, do not check that every host has imported")
+	flags.BoolVar(&values.finish.IgnoresSandboxes, "ignore-sandboxes", false, "with --finish, assert that the inputs list every container that a restricted scan misses")
 	command.MarkFlagsMutuallyExclusive("finish", "dry-run")
 	command.MarkFlagsMutuallyExclusive("finish", "empty")
 	return command

@@ -6,10 +6,12 @@
 
 **Cause.** The guard read only the scan's error, and the reply had no list of unchecked hosts.
 
-**Fix.** `import --finish` refuses for a daemon whose scan is restricted against its setting. It lists a host whose `scan` is `off` or `peers` as not checked, as the other guards do.
+**Fix.** `import --finish` refuses while any host's scan is restricted, by its privileges or by its setting, as `recover` does. `--ignore-sandboxes` asserts that the inputs are complete, and skips only this check.
 
-**Not changed.** With `scan = "off"`, the operator has chosen that only the input protects a container, so the tester's variant with that setting still ends in a duplicate. A refusal would leave such a fleet only `--force`, which also skips the checks for silent hosts.
+**First attempt.** It refused only for missing privileges, and listed a host whose `scan` is `off` or `peers`, because such a fleet would have been left with `--force`. The tester's variant with `scan = "off"` still ended in a duplicate, after the list had been printed.
 
-**Test.** `TestImportDoesNotFinishWhileADaemonLacksThePrivilegesToScan`.
+**Rejected.** One full scan at the import, whatever the setting: an unlisted address stays unused only while later scans see it.
 
-**Cost.** None.
+**Tests.** `TestImportDoesNotFinishWhileAScanIsRestricted`, and the import of `internal/cli/cli_test.go`.
+
+**Cost.** A fleet with a restricted scan needs the flag once.

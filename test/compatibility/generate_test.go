@@ -162,7 +162,7 @@ func startImportedCluster(t *testing.T, names ...string) (hosts []*daemontest.Ho
 		postOperation(t, host, api.ImportStatePath, api.ImportState{IsComplete: true})
 		hosts = append(hosts, host)
 	}
-	postOperation(t, hosts[0], api.ImportFinishPath, api.ImportFinishRequest{})
+	postOperation(t, hosts[0], api.ImportFinishPath, api.ImportFinishRequest{IgnoresSandboxes: true})
 	time.Sleep(idleDuration)
 	return hosts
 }

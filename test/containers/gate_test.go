@@ -281,9 +281,9 @@ func TestImportClaimsEveryConfiguredAddress(t *testing.T) {
 		require.Regexp(t, unlistedAddress+` is configured in "/run/unlisted".*"stopped" on host "a-001"`, host.failRinglet("import", "/run/list"))
 		other.runRinglet("release", "stopped")
 		other.runRinglet("import", "--empty")
-		other.failRinglet("import", "--finish")
+		other.failRinglet("import", "--finish", "--ignore-sandboxes")
 		host.runRinglet("import", "/run/list")
-		other.runRinglet("import", "--finish")
+		other.runRinglet("import", "--finish", "--ignore-sandboxes")
 		other.fillBlock(smallBlockCapacity - 2)
 		other.failRinglet("allocate", "extra")
 

@@ -11,7 +11,6 @@ import (
 	"ringlet/internal/core/container"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/audit"
-	"ringlet/internal/protocol/gate"
 )
 
 // importFinish is one call of FinishImport.
@@ -50,7 +49,7 @@ func (c *importFinish) inspectHosts() {
 	c.Auditor.InspectFleet(block.Change{}, func(survey *audit.Survey, inspections []audit.Inspection) {
 		var err error
 		if !c.IsForced {
-			err = cmp.Or(c.checkHostsImported(survey), c.checkScansPrivileged(inspections), c.checkHostAddressesImported(inspections))
+			err = cmp.Or(c.checkHostsImported(survey), c.checkHostAddressesImported(inspections), c.checkImportScans(inspections))
 		}
 		c.result.Unchecked = listUnchecked(survey, inspections)
 		shared := c.collectSharedOffsets(inspections)
@@ -140,16 +139,14 @@ func (r *Runner) checkHostsImported(survey *audit.Survey) error {
 	return nil
 }
 
-// checkScansPrivileged refuses if a host's scan can miss a container that its input lacks, unless its operator has chosen that.
-func (r *Runner) checkScansPrivileged(inspections []audit.Inspection) error {
-	restricted := listRestrictions(inspections, func(restriction string) bool {
-		return restriction != gate.DisabledRestriction && restriction != gate.PeersRestriction
-	})
-	if len(restricted) == 0 {
+// checkImportScans refuses if a host's scan can miss a container that its input lacks.
+func (c *importFinish) checkImportScans(inspections []audit.Inspection) error {
+	restricted := listRestrictions(inspections)
+	if len(restricted) == 0 || c.IgnoresSandboxes {
 		return nil
 	}
-	return r.refuseCommand(advice.CauseImportIncomplete, "the import may be incomplete, because these daemons cannot inspect every network namespace: %s; "+
-		"give them the packaged privileges, and repeat their imports", formatList("%s", restricted))
+	return c.refuseCommand(advice.CauseRestrictedScans, "the import may be incomplete, because these daemons do not inspect every network namespace: %s",
+		formatList("%s", restricted))
 }
 
 // checkHostAddressesImported refuses if no host has allocated an address of a host's own interface.

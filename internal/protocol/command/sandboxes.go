@@ -48,7 +48,7 @@ func (r *Runner) checkSandboxes(successors []audit.Inspection) error {
 
 // checkScansUnrestricted refuses if the scan of one of successors can miss a container.
 func (r *Runner) checkScansUnrestricted(successors []audit.Inspection) error {
-	restricted := listRestrictions(successors, func(string) bool { return true })
+	restricted := listRestrictions(successors)
 	if len(restricted) == 0 {
 		return nil
 	}
@@ -56,10 +56,10 @@ func (r *Runner) checkScansUnrestricted(successors []audit.Inspection) error {
 		"and their restricted scans can miss containers that have run since before the loss: %s", formatList("%s", restricted))
 }
 
-// listRestrictions describes each host whose scan has a restriction that isSelected accepts.
-func listRestrictions(inspections []audit.Inspection, isSelected func(restriction string) bool) (descriptions []string) {
+// listRestrictions describes each host whose scan has a restriction.
+func listRestrictions(inspections []audit.Inspection) (descriptions []string) {
 	for _, inspection := range inspections {
-		if inspection.Restriction != "" && isSelected(inspection.Restriction) {
+		if inspection.Restriction != "" {
 			descriptions = append(descriptions, fmt.Sprintf("%q (%.200s)", inspection.Host, inspection.Restriction))
 		}
 	}

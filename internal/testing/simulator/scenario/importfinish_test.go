@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/gate"
@@ -81,8 +82,9 @@ func TestImportDoesNotFinishWhileAHostCannotListItsInterfaces(t *testing.T) {
 		hosts[1].Kernel.Restriction = gate.DisabledRestriction
 		hosts[1].Kernel.Network.Err = errors.New("netlink is refused")
 		s.RunFor(5 * time.Minute)
-		s.ErrorContains(s.finishImport(hosts[0]), `"a-1" (netlink is refused)`)
+		request := api.ImportFinishRequest{IgnoresSandboxes: true}
+		s.ErrorContains(s.requestImportFinish(hosts[0], request), `"a-1" (netlink is refused)`)
 		hosts[1].Kernel.Network.Err = nil
-		s.NoError(s.finishImport(hosts[0]))
+		s.NoError(s.requestImportFinish(hosts[0], request))
 	})
 }

@@ -259,9 +259,13 @@ func TestRefusalOfUnreserveListsEachAddressOnce(t *testing.T) {
 }
 
 func (s *script) finishImport(operator *host) error {
+	return s.requestImportFinish(operator, api.ImportFinishRequest{})
+}
+
+func (s *script) requestImportFinish(operator *host, request api.ImportFinishRequest) error {
 	result := errors.New("no reply")
 	operator.RunOnLoop("finish the import", func() {
-		operator.Commands.FinishImport(api.ImportFinishRequest{}, func(_ api.ImportFinishResult, err error) { result = err })
+		operator.Commands.FinishImport(request, func(_ api.ImportFinishResult, err error) { result = err })
 	})
 	s.RunFor(time.Minute)
 	return result
@@ -404,9 +408,10 @@ func TestImportDoesNotFreeTheGatewayOfAHostWhoseScanIsOff(t *testing.T) {
 		hosts[1].Kernel.Restriction = gate.DisabledRestriction
 		hosts[1].Kernel.Network.Interfaces = []overlap.Interface{{Name: "cni0", Address: netip.PrefixFrom(address, 32)}}
 		s.RunFor(5 * time.Minute)
-		s.ErrorContains(s.finishImport(hosts[0]), address.String())
+		request := api.ImportFinishRequest{IgnoresSandboxes: true}
+		s.ErrorContains(s.requestImportFinish(hosts[0], request), address.String())
 		s.NoError(hosts[1].ClaimInNamespace(simulator.SharedGatewayID, gateway, 0).Wait().Err)
-		s.NoError(s.finishImport(hosts[0]))
+		s.NoError(s.requestImportFinish(hosts[0], request))
 	})
 }
 
@@ -430,13 +435,16 @@ func TestVirtualIPBlocksRecoverAfterARestartOfItsDaemon(t *testing.T) {
 	})
 }
 
-func TestImportDoesNotFinishWhileADaemonLacksThePrivilegesToScan(t *testing.T) {
+func TestImportDoesNotFinishWhileAScanIsRestricted(t *testing.T) {
 	runScript(t, smallBlock, func(s *script) {
 		hosts := s.startImportingHosts()
 		hosts[1].Kernel.Restriction, hosts[2].Kernel.Restriction = "it lacks CAP_SYS_ADMIN", gate.PeersRestriction
 		err := s.finishImport(hosts[0])
 		s.ErrorContains(err, `"a-1" (it lacks CAP_SYS_ADMIN)`)
-		s.NotContains(err.Error(), "a-2")
+		s.ErrorContains(err, `"a-2" (`+gate.PeersRestriction)
+		hosts[1].Kernel.Restriction, hosts[2].Kernel.Restriction = gate.DisabledRestriction, ""
+		s.ErrorContains(s.finishImport(hosts[0]), `"a-1" (`+gate.DisabledRestriction)
+		hosts[2].Kernel.Restriction = gate.PeersRestriction
 		s.Len(hosts[0].FinishImport().Wait().Result.Unchecked, 2)
 	})
 }
