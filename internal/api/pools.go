@@ -46,6 +46,8 @@ type PoolAddition struct {
 	Site string       `json:"site,omitempty"`
 	// Masquerades is false for a new pool, and unchanged for an existing one, if it is nil.
 	Masquerades *bool `json:"masquerade,omitempty"`
+	// PlanRevision, if not nil, is that of a Status. The request changes nothing once the plan has a later one.
+	PlanRevision *uint32 `json:"plan_revision,omitempty"`
 }
 
 // PoolRemoval is the body of PoolRemovePath.

@@ -23,6 +23,7 @@ type Status struct {
 	// AddedCIDRs lists the blocks after CIDR, and then the IPv6 prefix.
 	AddedCIDRs      []netip.Prefix    `json:"added_cidrs,omitempty"`
 	Pools           []PoolStatus      `json:"pools,omitempty"`
+	PlanRevision    *uint32           `json:"plan_revision,omitempty"`
 	Version         string            `json:"version"`
 	ClusterVersion  int               `json:"cluster_version"`
 	RingDigest      string            `json:"ring_digest"`

@@ -13,3 +13,5 @@
 **Cost.** One more watch per node in a cluster without pools.
 
 **Open.** Such a cluster must start pods without the API server, so a node that has not seen the annotation, and cannot ask, still gives a default address. That node sees the same with and without the annotation, so any fix stops every start during an outage. The expected failure is `TestAnnotationDuringAnOutageYieldsNoDefaultAddress`.
+
+**Failed attempt.** The agent refused every new pod for which it could not read the namespace. That passed the expected failure, but failed `TestClusterWithoutPoolsNeedsNeitherTheAgentNorTheAPIServer`: an outage of the API server then stops the starts of every cluster without pools. It was discarded. Passing annotations on through the peers would not end the bug, because the API server can fail before any agent has received the annotation.

@@ -12,4 +12,8 @@
 
 **Cost.** `pool remove` on a node needs the API server.
 
-**Open.** A plan change carries no version of the declaration, so an agent that is paused between its read and the daemon's proposal can apply outdated changes. Another read only moves that window. The fix is a precondition on the plan's revision in `pool add`, which has not been built. The expected failure is `TestPausedAgentAddsNoWithdrawnPool`.
+**Second fix.** An agent that was paused between its read and the daemon's proposal could still apply outdated changes, and another read only moves that window. Each request now names the plan's revision that the agent read before the ConfigMap. The daemon proposes it only while its plan has that revision, and voters accept a proposal only for its base. Every `pool add` and `pool remove` makes a revision, even if it changes nothing. The tests are `TestPausedAgentAddsNoWithdrawnPool`, formerly the expected failure, and `TestAdditionForAnEarlierRevisionRestoresNoRemovedPool`.
+
+If the chart changes during the pause and the plan does not, the request still applies. That equals an agent that finished just before the chart changed, and the next attempt of any agent corrects it.
+
+It costs one read of the status and of the ConfigMap for each further CIDR of an attempt. Of two concurrent attempts, one now ends without a change.

@@ -31,8 +31,10 @@ const (
 type poolCommand struct {
 	*Runner
 	api.Cancellation
-	name   string
-	result api.PoolChangeResult
+	name string
+	// planRevision, if not nil, is the only revision to which the first change applies.
+	planRevision *uint32
+	result       api.PoolChangeResult
 	// dropped holds the ranges that the command has returned to the default pool.
 	dropped []netip.Prefix
 	done    func(api.PoolChangeResult, error)
@@ -41,7 +43,7 @@ type poolCommand struct {
 // AddPool adds a CIDR to a pool, which it creates if necessary. The containers that already have an address of
 // that CIDR keep it, and the result names them. If an owner does not answer, it fails and leaves the range pending.
 func (r *Runner) AddPool(request api.PoolAddition, done func(api.PoolChangeResult, error)) {
-	c := &poolCommand{Runner: r, Cancellation: request.Cancellation, name: request.Name, done: done}
+	c := &poolCommand{Runner: r, Cancellation: request.Cancellation, name: request.Name, planRevision: request.PlanRevision, done: done}
 	if err := cmp.Or(r.Auditor.CheckReady(), r.checkPoolSite(request)); err != nil {
 		c.finishCommand(err)
 		return
@@ -66,13 +68,24 @@ func (r *Runner) checkPoolSite(request api.PoolAddition) error {
 // beginTransition waits for a revision of its own, which invalidates the proposal of any interrupted command.
 func (c *poolCommand) beginTransition(change block.PoolChange, next func()) {
 	change.Stamp, change.RecordsReversal = c.environment.Random.Uint64(), c.node.Replica.Supports(replica.FeatureReversedRanges)
-	c.requestStep(change, true, next)
+	c.requestStep(change, true, func() {
+		c.planRevision = nil
+		next()
+	})
+}
+
+// checkProposal precedes each proposal. Voters accept that only for the revision of the local plan.
+func (c *poolCommand) checkProposal() error {
+	if current := c.node.Replica.Plan().Revision; c.planRevision != nil && *c.planRevision != current {
+		return c.refuseCommand(advice.CausePlanChanged, "nothing was changed, because plan_revision is %d, and the address plan has revision %d", *c.planRevision, current)
+	}
+	return c.CheckCanceled()
 }
 
 // requestStep calls next in an event in which the local plan has change, or else ends the command.
 func (c *poolCommand) requestStep(change block.PoolChange, needsRevision bool, next func()) {
 	change.Name = c.name
-	options := planning.Options{NeedsRevision: needsRevision, CheckCanceled: c.CheckCanceled}
+	options := planning.Options{NeedsRevision: needsRevision, CheckCanceled: c.checkProposal}
 	c.node.Planner.RequestChange(block.Change{Pool: &change}, options, func(err error) {
 		if err != nil {
 			c.finishCommand(err)

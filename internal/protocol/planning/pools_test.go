@@ -181,3 +181,27 @@ func TestPlanChangeNamesAContainerWithoutAnAllocation(t *testing.T) {
 		require.Equal(t, b[2].Config.Name, holders[0].Host.Name)
 	}
 }
+
+func TestAdditionForAnEarlierRevisionRestoresNoRemovedPool(t *testing.T) {
+	for _, missesRemoval := range []bool{false, true} {
+		cluster, a, b := startSites(t, 0)
+		paused := b[2]
+		newAddition := func() api.PoolAddition {
+			return api.PoolAddition{Name: poolName, CIDR: netip.MustParsePrefix(poolCIDR), PlanRevision: new(paused.Node.Replica.Plan().Revision)}
+		}
+		outdated := newAddition()
+		if missesRemoval {
+			cluster.Isolate(paused)
+		}
+		require.NoError(t, a[0].RemovePool(poolName).Wait().Err)
+		if !missesRemoval {
+			requireIdle(cluster)
+		}
+		call := paused.RequestPoolAddition(outdated)
+		cluster.Heal()
+		require.ErrorContains(t, call.Wait().Err, "nothing was changed, because plan_revision")
+		requireIdle(cluster)
+		require.Empty(t, a[0].Node.Replica.Plan().Pools)
+		require.NoError(t, paused.RequestPoolAddition(newAddition()).Wait().Err)
+	}
+}

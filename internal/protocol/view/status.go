@@ -22,8 +22,9 @@ func BuildStatus(host *node.Node) api.Status {
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
 		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.Quarantine.CountUnconfigured(), AllocationCount: counts.Held,
-		Pools:       describePoolStatus(host),
-		MemberCount: host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
+		Pools:        describePoolStatus(host),
+		PlanRevision: new(host.Replica.Plan().Revision),
+		MemberCount:  host.CountMembers(), NeighborCount: len(host.Overlay.Neighbors()),
 	}
 	if id := host.Membership.GetNewestOwnerID(); !id.IsZero() {
 		status.HostID = id.String()

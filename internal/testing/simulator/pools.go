@@ -21,8 +21,12 @@ type poolPeriod struct {
 
 // AddPool runs `ringlet pool add`. site may be empty. It panics if cidr is invalid.
 func (h *Host) AddPool(name, cidr, site string) *Call[api.PoolChangeResult] {
-	addition := api.PoolAddition{Name: name, CIDR: netip.MustParsePrefix(cidr), Site: site}
-	return startCall(h, "add pool "+name, func(call *Call[api.PoolChangeResult]) {
+	return h.RequestPoolAddition(api.PoolAddition{Name: name, CIDR: netip.MustParsePrefix(cidr), Site: site})
+}
+
+// RequestPoolAddition sends addition to the daemon, as an API client does.
+func (h *Host) RequestPoolAddition(addition api.PoolAddition) *Call[api.PoolChangeResult] {
+	return startCall(h, "add pool "+addition.Name, func(call *Call[api.PoolChangeResult]) {
 		h.Commands.AddPool(addition, call.sendDurableReply)
 	})
 }

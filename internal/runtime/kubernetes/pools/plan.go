@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"time"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/runtime/kubernetes/supervisor"
@@ -48,6 +49,7 @@ func (s *Service) reconcilePlan(ctx context.Context) {
 }
 
 // addDeclaredPools acts only on declarations that it has read after the plan, and only while they stay confirmed.
+// Each request names that plan's revision, so it undoes no change that follows the read, however late it arrives.
 func (s *Service) addDeclaredPools(ctx context.Context) error {
 	status, err := supervisor.GetStatus(ctx, s.Daemon)
 	if err != nil {
@@ -59,19 +61,30 @@ func (s *Service) addDeclaredPools(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	isConfirmed := func() bool {
+		current, err := s.readDeclarations(ctx)
+		return err == nil && reflect.DeepEqual(current, declarations)
+	}
 	go func() {
 		// The daemon may wait minutes for a quorum. It abandons the command of a caller that has disconnected.
 		defer cancel()
 		for supervisor.SleepFor(ctx, checkInterval) {
-			if current, err := s.readDeclarations(ctx); err != nil || !reflect.DeepEqual(current, declarations) {
+			if !isConfirmed() {
 				return
 			}
 		}
 	}()
 	var failures []error
-	for _, request := range listMissing(declarations, status.Pools) {
+	for index, request := range listMissing(declarations, status.Pools) {
+		if index > 0 {
+			// The previous request may have made a revision.
+			if status, err = supervisor.GetStatus(ctx, s.Daemon); err != nil || !isConfirmed() {
+				return err
+			}
+		}
+		request.PlanRevision = status.PlanRevision
 		result, err := client.Post[api.PoolChangeResult](ctx, s.Daemon, api.PoolAddPath, request)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || (err != nil && api.ConvertError(err).Cause == advice.CausePlanChanged) {
 			return nil
 		} else if err != nil {
 			failures = append(failures, fmt.Errorf("the chart's pool %q lacks %s: %w", request.Name, request.CIDR, err))
