@@ -27,6 +27,9 @@ func GetSocketPath(runtimeDirectory string) string {
 	return filepath.Join(runtimeDirectory, "ringlet.sock")
 }
 
+// ImportMarkerPrefix begins the name of the file in the data directory that shows that the host has imported.
+const ImportMarkerPrefix = "imported-"
+
 // Request paths. AllocationPrefix is followed by a percent-encoded ID.
 const (
 	AllocationPrefix   = "/v1/allocations/"

@@ -23,11 +23,13 @@
 
 **Remains.** The pod has the other address until Ringlet's pod has run. Before that, the node has none of Ringlet's code, and its kubelet starts pods concurrently with whichever configuration the image provides. Only the image can prevent that.
 
-**Open.** A model that acted as a tester read two gaps in the restart, and unit tests confirm both. Neither has had a fix built, because the obvious ones restart pods that must keep running.
+**Third fix.** A model that acted as a tester read two gaps in the restart, and unit tests confirmed both. The obvious fixes restart pods that must keep running, so each uses evidence on the node instead.
 
-| Gap | Obvious fix | Why not |
+| Gap | Rejected | Fix |
 |---|---|---|
-| While `import: true` stays set, no pod is restarted, even on a node that joins after the import. | Restart once the daemon serves | An imported pod also has another allocator's entry in the cache. The daemon's allocations do not identify those pods: one that the input lacked has none. |
-| A pod stays if it is over 60 s older than the agent's own, as after a first Ringlet pod that never ran was replaced. | Compare with the creation of the DaemonSet or the Node | Unsetting `import`, or making Ringlet the default network, would then restart every pod since that time. |
+| While `import: true` stayed set, no pod was restarted, even on a node that joined after the import. | Restarting once the daemon serves: an imported pod also has another allocator's entry in the cache, and one that the input lacked has no allocation. | Only a node with the daemon's marker of an import spares its pods. |
+| A pod stayed if it was over 60 s older than the agent's own, as after a first Ringlet pod that never ran was replaced. | Comparing with the creation of the DaemonSet or the Node: unsetting `import`, or making Ringlet the default network, would restart every pod since that time. | The kubelet creates the runtime directory before it pulls the image. An agent that finds it empty compares with its time. |
 
-The expected failures are `TestPodThatOvertookRingletRestartsOnANodeThatJoinsAfterTheImport` and `TestPodThatOvertookAReplacedRingletPodRestarts`. Their control is `TestPodThatOvertookRingletRestarts`.
+The tests are `TestPodThatOvertookRingletRestartsOnANodeThatJoinsAfterTheImport` and `TestPodThatOvertookAReplacedRingletPodRestarts`, with the controls `TestImportedPodKeepsRunning` and `TestPodThatAnEarlierAgentHasSparedKeepsRunning`. The cost: after an installation whose pods never ran, the next one in that boot restarts the pods that have started since.
+
+**Open.** A first Ringlet pod that was never scheduled leaves nothing on the node, which then equals one that a wider `nodeSelector` has just added, whose pods must stay. An agent that writes to the runtime directory and crashes before its first pass also loses the time. The expected failure is `TestPodThatOvertookAnUnscheduledRingletPodRestarts`.

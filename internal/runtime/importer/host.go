@@ -30,7 +30,7 @@ type Host struct {
 // It is not synced, because its loss only makes `import --finish` refuse. Its
 // name includes the node, because a state that replaces this one has no allocations.
 func (h *Host) getMarkerPath() string {
-	return filepath.Join(h.DataDirectory, "imported-"+h.Node.Peer().Node.String())
+	return filepath.Join(h.DataDirectory, api.ImportMarkerPrefix+h.Node.Peer().Node.String())
 }
 
 // LoadState follows the start of the node.

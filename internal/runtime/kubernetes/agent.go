@@ -57,6 +57,8 @@ type agent struct {
 	hasRemovalTaint atomic.Bool
 	// foreignSandboxSignal means that a pod may have started through another allocator.
 	foreignSandboxSignal chan struct{}
+	// firstMountTime is when the kubelet created the runtime directory, if this agent is the first to use that.
+	firstMountTime time.Time
 	// hasDisabledConfigs means that disableOverridingConfigs has run.
 	hasDisabledConfigs bool
 	// refreshTime is when refreshMember next asks the API server.
@@ -68,7 +70,7 @@ func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*ag
 	shared.Logger = logger
 	keyFile, err := supervisor.CreateMemoryFile()
 	return &agent{
-		environment: shared, client: client.New(values.runtimeDirectory),
+		environment: shared, client: client.New(values.runtimeDirectory), firstMountTime: readFirstMountTime(values.runtimeDirectory),
 		record: &clusterRecord{environment: shared}, label: &siteLabel{environment: shared},
 		keys: &keyStore{environment: shared, file: keyFile}, foreignSandboxSignal: make(chan struct{}, 1),
 		pod: &rollout.Pod{

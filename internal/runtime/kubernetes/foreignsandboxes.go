@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,6 +18,16 @@ import (
 
 // podCreationDelay exceeds the time between a node's registration and the creation of its Ringlet pod.
 const podCreationDelay = time.Minute
+
+// readFirstMountTime returns the zero time unless runtimeDirectory is empty. The kubelet creates that directory
+// for the first Ringlet pod of a boot, even if the pod's image is missing.
+func readFirstMountTime(runtimeDirectory string) time.Time {
+	info, statErr := os.Stat(runtimeDirectory)
+	if entries, err := os.ReadDir(runtimeDirectory); err != nil || statErr != nil || len(entries) > 0 {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
 
 // restartForeignSandboxes makes one complete pass for each signal of a.foreignSandboxSignal, until ctx ends.
 func (a *agent) restartForeignSandboxes(ctx context.Context) {
@@ -37,7 +48,7 @@ func (a *agent) restartForeignSandboxes(ctx context.Context) {
 	}
 }
 
-// stopForeignSandboxes makes the kubelet attach again the pods that have overtaken this pod's start, and so have
+// stopForeignSandboxes makes the kubelet attach again the pods that have overtaken the node's first Ringlet pod, and so have
 // another allocator's address. Older pods predate Ringlet on the node, and are the operator's to replace.
 func (a *agent) stopForeignSandboxes(ctx context.Context, resultDirectory string) error {
 	sandboxes := cniconfig.ListForeignSandboxes(resultDirectory)
@@ -49,8 +60,12 @@ func (a *agent) stopForeignSandboxes(ctx context.Context, resultDirectory string
 	if index < 0 {
 		return errors.Join(fmt.Errorf("the API server does not list the pod %s", a.options.podName), err)
 	}
+	firstPodTime := pods[index].CreationTime
+	if !a.firstMountTime.IsZero() && a.firstMountTime.Before(firstPodTime) {
+		firstPodTime = a.firstMountTime
+	}
 	for _, sandbox := range sandboxes {
-		if pods[index].CreationTime.Sub(sandbox.StartTime) > podCreationDelay {
+		if firstPodTime.Sub(sandbox.StartTime) > podCreationDelay {
 			continue
 		}
 		wasListed, stopErr := gc.StopSandbox(ctx, filepath.Dir(a.options.runtimeDirectory), sandbox.ID)

@@ -3,9 +3,12 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"ringlet/internal/api"
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/runtime/kubernetes/cniconfig"
 	"ringlet/internal/runtime/kubernetes/nodefs"
@@ -54,11 +57,20 @@ func (a *agent) disableOverridingConfigs() error {
 			"that they attached before Ringlet was installed, since their addresses may be duplicates", "files", names)
 	}
 	// The first pass completes that of an agent that has crashed.
-	if (len(names) > 0 || !a.hasDisabledConfigs) && config.Path != "" && !a.options.needsImport {
+	if (len(names) > 0 || !a.hasDisabledConfigs) && config.Path != "" && !a.options.mayHaveImportedPods() {
 		wakeup.SendSignal(a.foreignSandboxSignal)
 	}
 	a.hasDisabledConfigs = true
 	return err
+}
+
+// mayHaveImportedPods reports whether a pod of another allocator may have its address from this node's import.
+func (o *options) mayHaveImportedPods() bool {
+	if !o.needsImport {
+		return false
+	}
+	entries, err := os.ReadDir(o.dataDirectory)
+	return err != nil || slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasPrefix(entry.Name(), api.ImportMarkerPrefix) })
 }
 
 // withdrawNode makes the node and the pod unready, and logs cause.
