@@ -25,3 +25,5 @@ Clusters below version 4 no longer run. From version 5 the voter passes the coun
 ## Cluster version 6
 
 Rounds [withhold the exports of unfenced authors](../withheld-exports.md), which needs no count and no timer. That entry has the cost and the limits. Tests: `TestRoundPublishesNoExportThatAConfirmedImageLacks`, `TestWithheldExportEndsWithItsAuthorsReturnOrReclaim`, `TestWithheldExportProvesAnImageStale`, and the model `withheld-forgotten`. `TestAnswerInAGapBringsPendingExports` required that a round publishes the export. It now requires that the epoch has it, and that the author's takeover publishes it.
+
+**What remains at version 5.** A daemon of 6a547762 publishes every export, so the rule cannot apply before the raise. `TestRoundPublishesNoExportThatAConfirmedImageLacksAtVersion5` is the expected failure. The two cases that the entry lists as not covered at version 6 have no test.

@@ -23,3 +23,5 @@ This rule caused regressions, and [has been replaced](n193-older-copy-after-late
 **A host without a durable record.** It used to serve with a notice. Now the daemon creates no state and acknowledges no change until the record is written ([N486](n486-record-refused-by-full-disk.md)), and exits if `location-dir` is on a tmpfs while the data directory is not. Tests: `TestNoStateIsCreatedWithoutALocationRecord` and `TestDaemonRefusesALocationRecordThatIsLessDurableThanItsState`. They replace two tests that required such a host to serve. The cost is that such a host must set `location-dir`.
 
 **Why the rest has no fix.** If the filesystem of `location-dir` is itself missing at a boot, every file that the daemon can read equals that of a host which never had a record. Demanding the root filesystem would exclude a separate `/var` and every pod, whose directory is always a mount. The systemd unit waits for the mounts of `/var/lib/ringlet`, and so for those above the default `location-dir`.
+
+The expected failure is `TestBootWaitsForTheDiskWhileTheFilesystemOfTheRecordIsMissingToo`.

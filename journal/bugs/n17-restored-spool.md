@@ -21,3 +21,5 @@ Pruning the directory at intervals was not chosen, because it leaves a window be
 **Fixed.** Of those two results, a wrong release loses an allocation, and a missed one only delays the address's return. So an entry without a boot now releases only an allocation without an uptime. Only releases before 4c224661 write either, apart from a cluster of version 1, so no backup affects an allocation of a later plugin. If the plugin was rolled back that far between ADD and DEL, garbage collection frees the address. `TestRestoredEntryOfAnOlderPluginReleasesNothing` now passes, and `TestDeleteOfAnOlderPluginSurvivesAReboot` makes its ADD as the older plugin does.
 
 **A failed attempt.** Discarding all such entries broke `TestDaemonOpensSavedDataDirectories`: the stored data of four releases holds one, which must still take effect.
+
+**What remains.** An allocation of such an older plugin has no uptime, so a restored entry still releases it. Ignoring those entries is the failed attempt above. The expected failure is `TestRestoredEntryReleasesNoAllocationOfAnOlderPlugin`.

@@ -24,4 +24,4 @@
 
 **Sixth fix.** If the operator deleted both ConfigMaps, and most nodes were fresh, they recorded a new cluster beside the old nodes' running pods. Any further record could be deleted too, but the pods are what matters. So the founder lists all pods, and waits while one has an address of the block, unless `import` is set. With one old node whose Ringlet pod was absent and three new ones, 6a547762 founded a second cluster, and this release did not. The test is the case "a pod is in the block" of `TestOnlyAnUnfoundedClusterHasAFounder`. It costs one list at the founding, and the agent's permission to list the pods of all namespaces, which shows their specifications.
 
-**Remains.** Pods that the API server does not know, as after the deletion of their Node, or those of another Kubernetes cluster. That is [K8](k8-second-init.md): the founder sees what the first nodes of a new cluster see.
+**Remains.** Pods that the API server does not know, as after the deletion of their Node, or those of another Kubernetes cluster. That is [K8](k8-second-init.md): the founder sees what the first nodes of a new cluster see. The expected failure is `TestNoClusterIsFoundedBesideAPodOfADeletedNode`.

@@ -33,3 +33,5 @@ The first version let the host coalesce a new grant with its deferred addresses.
 **Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is the expected failure of the remainder. No model has the deferral.
 
 **Cost.** After such a boot the first start waits for one grant, 1 ms in the simulator. For about 20 s, containers get other addresses than before their DEL, and up to 192 addresses move to the host.
+
+**The third remainder, measured.** With 40 simulated hosts and 15 s per hop, an image that booted once all had the epoch of its suspension allocated a duplicate in 3 of 10 seeds. That epoch had arrived before the grant in its checkpoint. `TestImageThatLacksATransferAllocatesNoDuplicateAfterARoundHasNoticedItsDowntime` arranges that order, and is the expected failure. A fix left to try: a suspended host merges the replicas of most voters before it uses its disk's addresses. That adds their dials to almost every reboot.

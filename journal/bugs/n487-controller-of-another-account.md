@@ -14,4 +14,4 @@
 
 ## What remains
 
-The controller may delete the cut-off host's object first, or only that one, as a health check does. The site may also have fewer than two other hosts, or the sample may miss the few reported ones before a sweep has found them. In the first case every input equals that of a true termination: the object, its finalizers, the user who removed one, and the host's silence. P159 requires a reclaim then, so no rule can refuse it. A limit on the rate of reports would not help either, because one report suffices. Only a second source, such as the cloud's own API, could tell the two apart. `TestWrongAccountThatReportsOnlyACutOffHostReclaimsNothing` is an expected failure.
+The controller may delete the cut-off host's object first, or only that one, as a health check does. The site may also have fewer than two other hosts, or the sample may miss the few reported ones before a sweep has found them. In the first case every input equals that of a true termination: the object, its finalizers, the user who removed one, and the host's silence. P159 requires a reclaim then, so no rule can refuse it. A limit on the rate of reports would not help either, because one report suffices. Nor would a delay: the cut can outlast any, and P159 bounds it. The host's own lease in Kubernetes proves nothing, because the same cut can stop it. Only a second source, such as the cloud's own API, could tell the two apart. `TestWrongAccountThatReportsOnlyACutOffHostReclaimsNothing` is an expected failure.

@@ -17,4 +17,4 @@
 
 **Cost.** One comparison for each received VXLAN packet. A masqueraded UDP flow to another member's published port loses its replies if it draws the source port 6790.
 
-**Remainder.** A host whose advertised address is on a NAT gateway cannot tell at which local address its peers' packets arrive, so it omits the second rule. A member that reaches one of its local addresses without passing a gateway can still carry such a send.
+**Remainder.** A host whose advertised address is on a NAT gateway cannot tell at which local address its peers' packets arrive, so it omits the second rule. A member that reaches one of its local addresses without passing a gateway can still carry such a send. The receiver cannot drop it, because the gateway's packets arrive at the same address. The sender could, if members published their local addresses. The expected failure is `TestContainerCannotHideAnEncapsulatedPacketForAHostBehindANATGateway`.

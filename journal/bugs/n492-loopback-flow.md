@@ -13,7 +13,7 @@
 - A `tc` filter on the host's end would survive the flush, but the plugin `bandwidth` fails on an interface that already has an ingress discipline.
 - `nft flush ruleset` skips a table that a process owns. But a saved ruleset then contains that table, and loading it fails.
 
-Neither was built.
+Neither was built, so the test below marks the time before the repair as an expected failure.
 
 **Test.** `TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall`.
 

@@ -10,7 +10,7 @@
 
 **Rejected.** A lock file would not exclude a daemon of 6a547762, and would end with the deletion of the directory's files.
 
-**What remains.** A process that opened the directory before this release first ran keeps its descriptor until it ends.
+**What remains.** A process that opened the directory before this release first ran keeps its descriptor until it ends. Ignoring that lock would also ignore a running daemon of 6a547762. The expected failure is `TestDescriptorFromBeforeTheRestrictionCannotTakeTheLock`.
 
 **Test.** `TestLockHidesTheDirectoryFromUsersWhoCannotWriteToIt`.
 

@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -37,7 +39,11 @@ func TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall(t *testing.T) {
 		require.NoError(t, host.Signal(unix.SIGSTOP))
 		// The new rules track the flow, and decide that it needs no translation.
 		runCommand(t, "nft", "flush ruleset; add table ip other { chain translate { type nat hook prerouting priority 0; tcp dport 1 redirect; }; }")
-		require.True(t, isDelivered())
+		var violation error
+		if isDelivered() {
+			violation = errors.New("the container reaches 127.0.0.1 before the repair")
+		}
+		knownbug.ExpectFailure(t, "N492", violation, "before the repair")
 		require.NoError(t, host.Signal(unix.SIGCONT))
 		waitUntil(t, "CHECK succeeds", func() bool { return host.runPluginCommand("CHECK", attached).Code == 0 })
 		require.False(t, isDelivered())

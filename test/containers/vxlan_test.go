@@ -2,6 +2,7 @@ package containers
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -380,6 +382,56 @@ func TestMemberWithoutATunnelUsesPublishedPortsAndServesContainers(t *testing.T)
 	})
 }
 
+// sendHiddenPacket reports whether the second datagram of a segmented send from sender to address reaches the container of target.
+func sendHiddenPacket(t *testing.T, member, target *rackHost, sender netnstest.Namespace, address string) bool {
+	receiver := listenUDP(t, target.container, target.containerAddresses[0])
+	source, destination := netip.MustParseAddr(member.containerAddresses[0]), getDestination(receiver, target.containerAddresses[0])
+	decoy := buildVXLANPacket(1, source, destination)
+	control, err := binary.Append(nil, binary.NativeEndian, struct {
+		unix.Cmsghdr
+		SegmentBytes uint16
+	}{unix.Cmsghdr{Len: unix.SizeofCmsghdr + 2, Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(decoy))})
+	require.NoError(t, err)
+	_, _, err = listenUDP(t, sender, address).WriteMsgUDPAddrPort(
+		append(decoy, buildVXLANPacket(82, source, destination)...), control, netip.MustParseAddrPort(address+":6790"))
+	require.NoError(t, err)
+	require.NoError(t, receiver.SetDeadline(time.Now().Add(time.Second)))
+	_, err = receiver.Read(decoy)
+	return err == nil
+}
+
+func TestContainerCannotHideAnEncapsulatedPacketForAHostBehindANATGateway(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		const publicAddress = "203.0.113.13"
+		createRacks(t)
+		flags := []string{"--install-routes", "vxlan", "--masquerade", "--join", ipv4Racks[0] + "11:6790"}
+		member := newRackHost(t, ipv4Racks[0]+"11", flags...)
+		target := newRackHost(t, ipv4Racks[1]+"13", append(flags, "--advertise", publicAddress+":6790")...)
+		// The gateway translates without state, and also routes the host's local address.
+		runCommand(t, "nft", `add table ip gateway {
+			chain inbound { type filter hook prerouting priority raw; ip daddr `+publicAddress+` ip daddr set `+target.address+`; };
+			chain outbound { type filter hook postrouting priority 0; ip saddr `+target.address+` ip saddr set `+publicAddress+`; }; }`)
+		hosts := []*rackHost{member, target}
+		for _, local := range hosts {
+			local.startDaemon()
+		}
+		member.runRinglet("init")
+		for _, local := range hosts {
+			local.waitUntilServing()
+			local.attachContainer(local.address, pluginCall{mainPlugin: vethPlugin})
+		}
+		member.namespace.Run("ip", "link", "set", "uplink", "gso_max_segs", "1")
+		waitUntil(t, "a member's second datagram arrives", func() bool { return sendHiddenPacket(t, member, target, member.namespace, publicAddress) })
+		requireContainerTraffic(t, hosts)
+		require.False(t, sendHiddenPacket(t, member, target, member.container, publicAddress))
+		var violation error
+		if sendHiddenPacket(t, member, target, member.container, target.address) {
+			violation = errors.New("the container's packet was decapsulated")
+		}
+		knownbug.ExpectFailure(t, "N491", violation, "was decapsulated")
+	})
+}
+
 // The host's rules see one packet with the header of the first datagram.
 func TestContainerCannotHideAnEncapsulatedPacketInASegmentedSend(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {
@@ -390,20 +442,7 @@ func TestContainerCannotHideAnEncapsulatedPacketInASegmentedSend(t *testing.T) {
 		// A wire carries separate datagrams.
 		member.namespace.Run("ip", "link", "set", "uplink", "gso_max_segs", "1")
 		isDelivered := func(sender netnstest.Namespace, address string) bool {
-			receiver := listenUDP(t, target.container, target.containerAddresses[0])
-			source, destination := netip.MustParseAddr(member.containerAddresses[0]), getDestination(receiver, target.containerAddresses[0])
-			decoy := buildVXLANPacket(1, source, destination)
-			control, err := binary.Append(nil, binary.NativeEndian, struct {
-				unix.Cmsghdr
-				SegmentBytes uint16
-			}{unix.Cmsghdr{Len: unix.SizeofCmsghdr + 2, Level: unix.IPPROTO_UDP, Type: unix.UDP_SEGMENT}, uint16(len(decoy))})
-			require.NoError(t, err)
-			_, _, err = listenUDP(t, sender, address).WriteMsgUDPAddrPort(
-				append(decoy, buildVXLANPacket(82, source, destination)...), control, netip.MustParseAddrPort(address+":6790"))
-			require.NoError(t, err)
-			require.NoError(t, receiver.SetDeadline(time.Now().Add(time.Second)))
-			_, err = receiver.Read(decoy)
-			return err == nil
+			return sendHiddenPacket(t, member, target, sender, address)
 		}
 		waitUntil(t, "a member's second datagram arrives", func() bool { return isDelivered(member.namespace, target.address) })
 		assert.False(t, isDelivered(member.container, target.address), "the advertised address")

@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -22,8 +25,8 @@ type storedExport struct {
 }
 
 // storeExport drops every poll until the caller calls resumeRounds.
-func storeExport(t *testing.T, seed uint64) *storedExport {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 5, 3)
+func storeExport(t *testing.T, options simulator.Options) *storedExport {
+	cluster, sites := simulator.NewBootstrapped(t, options, 5, 3)
 	cluster.RunFor(time.Minute)
 	s := &storedExport{Cluster: cluster, donor: sites[0][0], recipient: sites[1][0]}
 	s.image, s.offset = s.donor.Disk.CopyImage(), s.donor.Node.Allocator.CopySpace().Ready.Minimum()
@@ -52,7 +55,7 @@ func (s *storedExport) isPublished() bool {
 func TestRoundPublishesNoExportThatAConfirmedImageLacks(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := storeExport(t, seed)
+		s := storeExport(t, simulator.Options{Seed: seed})
 		s.donor.ExcludeFromLedger()
 		// The image is confirmed before a voter has taken the count from the stored export.
 		s.donor.RestoreDisk(s.image)
@@ -67,10 +70,26 @@ func TestRoundPublishesNoExportThatAConfirmedImageLacks(t *testing.T) {
 	}
 }
 
+func TestRoundPublishesNoExportThatAConfirmedImageLacksAtVersion5(t *testing.T) {
+	t.Parallel()
+	s := storeExport(t, simulator.Options{FoundingVersion: replica.Version5})
+	s.donor.ExcludeFromLedger()
+	s.donor.RestoreDisk(s.image)
+	require.True(t, s.RunUntil(time.Minute, s.donor.IsServing))
+	s.Isolate(s.donor)
+	require.NoError(t, s.donor.Claim(s.offset).Wait().Err)
+	s.resumeRounds()
+	var violation error
+	if s.recipient.Claim(s.offset).Wait().Err == nil {
+		violation = fmt.Errorf("two hosts hold offset %d", s.offset)
+	}
+	knownbug.ExpectFailure(t, "K32", violation, "two hosts hold offset")
+}
+
 func TestWithheldExportEndsWithItsAuthorsReturnOrReclaim(t *testing.T) {
 	t.Parallel()
 	for _, returns := range []bool{true, false} {
-		s := storeExport(t, 0)
+		s := storeExport(t, simulator.Options{})
 		domain := s.donor.ID().Domain
 		s.resumeRounds()
 		// Each join causes a round, so no voter reports the export any more.
@@ -93,7 +112,7 @@ func TestWithheldExportEndsWithItsAuthorsReturnOrReclaim(t *testing.T) {
 
 func TestWithheldExportProvesAnImageStale(t *testing.T) {
 	t.Parallel()
-	s := storeExport(t, 0)
+	s := storeExport(t, simulator.Options{})
 	s.resumeRounds()
 	// A change count would otherwise be the first proof.
 	s.InterceptMessage = func(message *simulator.Message) {

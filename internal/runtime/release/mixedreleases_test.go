@@ -1,6 +1,7 @@
 package release
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/runtime/cni/spool"
+	"ringlet/internal/testing/knownbug"
 )
 
 // writeOlderEntry saves a DEL as the plugins of commit a80d4a5 do.
@@ -41,18 +43,32 @@ func TestOlderDaemonFindsADurableEntry(t *testing.T) {
 	require.Equal(t, []spool.Entry{{ID: attachmentID, Boot: uint64(f.boot)}}, entries)
 }
 
-func TestRestoredEntryOfAnOlderPluginReleasesNothing(t *testing.T) {
+// restoreOlderEntry reboots with the entry of a DEL that preceded an ADD at uptime.
+func restoreOlderEntry(t *testing.T, uptime time.Duration) *fixture {
 	f := newFixture(t)
 	f.startNextBoot()
 	f.writeOlderEntry()
 	backup := t.TempDir()
 	require.NoError(t, os.CopyFS(backup, os.DirFS(f.dataDirectory)))
 	f.restartDaemon()
-	f.attachContainer(time.Second)
+	f.attachContainer(uptime)
 	require.NoError(t, os.CopyFS(f.dataDirectory, os.DirFS(backup)))
 	f.startNextBoot()
+	return f
+}
+
+func TestRestoredEntryOfAnOlderPluginReleasesNothing(t *testing.T) {
+	f := restoreOlderEntry(t, time.Second)
 	require.Len(t, f.host.ListIDs(), 1)
 	require.Empty(t, spool.LocateDurable(f.runtimeDirectory).ListEntries(attachmentID))
+}
+
+func TestRestoredEntryReleasesNoAllocationOfAnOlderPlugin(t *testing.T) {
+	var violation error
+	if f := restoreOlderEntry(t, 0); len(f.host.ListIDs()) == 0 {
+		violation = errors.New("the restored entry has released a later allocation")
+	}
+	knownbug.ExpectFailure(t, "N17", violation, "has released a later allocation")
 }
 
 // At cluster version 1, a restart loses the namespace of a running container, and may infer a reboot.
