@@ -97,7 +97,7 @@ func TestMigrationOfBridgesKeepsTraffic(t *testing.T) {
 		}
 		replaceRoutes()
 		runManualCommands("In step 5")
-		hosts[0].runRinglet("import", "--finish")
+		hosts[0].runRinglet("import", "--finish", "--ignore-sandboxes")
 		for _, local := range hosts {
 			local.waitUntilServing()
 			local.addBridgedContainer(t, "")

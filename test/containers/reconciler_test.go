@@ -279,7 +279,7 @@ func TestImportRoutesOnlyClaimedAddresses(t *testing.T) {
 		}
 		requireTraffic(len(hosts))
 
-		hosts[0].runRinglet("import", "--finish")
+		hosts[0].runRinglet("import", "--finish", "--ignore-sandboxes")
 		for index, local := range hosts {
 			local.waitUntilServing()
 			hosts[1-index].waitForRoute(local.findOwnedAddress(), local.address)
