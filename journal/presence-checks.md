@@ -36,6 +36,7 @@ Old daemons close a link on which an unknown kind of message arrives without a s
 - **An extended poll repeated itself only to connected hosts.** It then ended 6 s after its quorum, without asking a host that had booted meanwhile. That host was a restored disk, and the round decided an export that it had forgotten. An existing scenario showed the duplicate. Each late answer now causes one more repetition.
 - **A reply's sync was tried once.** A sync of over 1.5 s times out before it completes, so the answer was dropped. It is now repeated, as a link's is. We found this by reading.
 - **The 15 s of `leave` covered all its rounds.** With both limits at once, one round takes about 8 s. An epoch, or a round that is still running, now restarts that timeout up to three times.
+- **A report expired although its witness had not been asked again.** A poll with long timeouts then [suspended a linked host](bugs/n622-slow-member-alternates.md).
 - **A host could declare itself destroyed,** as when the hook of a suspended voter reports that voter. The voters took the notice for a leave, which skips every guard. The campaign found it.
 
 ## Cost

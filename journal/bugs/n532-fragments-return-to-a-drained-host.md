@@ -6,6 +6,8 @@
 
 **Cause.** The drained host gives away the free addresses between its containers. Each is then a fragment whose adjacent owner is that host, so the `Defragmenter` returns it. A return needs no consent, and no peer knows of the drain.
 
+The [limit on repeated returns](n625-transfers-repeat-beside-a-slow-host.md) can end that for a few dozen fragments among idle peers. The test therefore has 300 containers, for which about 800 fragments return each minute.
+
 **Next.** Publish the drain in the member table, as [N531](n531-drained-hosts-keep-their-votes.md) also needs, and skip such a host in `findAdjacentOwner` and `findSiblingOwner`. No fix has been tried.
 
 **Test.** `TestRingComesToRestBesideADrainedHostWithContainers` is expected to fail.

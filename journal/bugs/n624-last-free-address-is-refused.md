@@ -1,9 +1,19 @@
-# N624: a burst misses the fleet's last free address (open)
+# N624: a start misses the fleet's last free address, which is pinned on its own host (open)
 
-**Found by.** The simulator, in 100,000 random schedules from seed 820000000 on commit adff3f96. They had 7 violations of liveness, and none of safety. A model read the traces.
+**Found by.** The simulator, in 100,000 random schedules from seed 820000000 on commit adff3f96. A model read the trace.
 
-**Symptom.** In seed 820071257, a host of a small site allocates only 22 of the 23 unused addresses after the faults have ended. No host is slow.
+**Symptom.** In seed 820071257, a host of a small site allocates only 22 of the 23 unused addresses after the faults have ended. It owns the last one itself. A single start shows it too. With two hosts in the small site, it is refused on all 10 seeds at round trips of 300 to 600 ms, and on none up to 200 ms.
 
-**Cause.** Not traced. N465 and N619 have the same symptom. No fix was tried.
+**Cause.** A host takes its own pinned address only after a last resort has found no other.
 
-**Test.** `TestBurstGetsTheLastFreeAddressAfterFaults` is an expected failure.
+1. A small site's matchmaker announces an export as soon as it forwards an order to a hub, although the hub may have nothing.
+2. That raises the delay of the last resort from 600 ms to 1.25 s. The host repeats its ordinary order, so one is always pending.
+3. While one is pending, each last resort has `SparesPins`, and its refusal proves nothing.
+
+In the seed the round trip is only 90 ms, and an earlier last resort is sent. But the hub forwards it back to the host, which still offers its pinned address, and that takes 315 ms. The host then sends an ordinary order, just before 1.25 s, and step 3 follows.
+
+**Failed attempt.** A host with waiting requests offered no pinned address. The test still failed, because steps 1 and 2 remain.
+
+**Next.** Count an export as pending only once the hub has announced it, or stop the ordinary orders once the hub has answered that it has no source.
+
+**Test.** `TestStartTakesTheLastAddressFromItsOwnHostsPin` is an expected failure.

@@ -203,3 +203,15 @@ func TestDistantSiteJoinsAndGetsItsShare(t *testing.T) {
 		require.Equal(t, 10, spoke[0].AllocateMany(10))
 	}
 }
+
+// The transport times a dial on its own, so the timeout of 1 s has passed after 0.9 s of the host's clock.
+func TestDistantHostWithASlowClockJoins(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	cluster.SetRoundTrip("b", simulator.MaxRoundTrip, "a")
+	joiner := cluster.AddHost("b")
+	joiner.Crash()
+	joiner.ClockRate = 0.9
+	joiner.Start()
+	require.True(t, cluster.RunUntil(90*time.Second, joiner.IsServing))
+	require.True(t, cluster.WaitForQuiescence(2*time.Minute))
+}

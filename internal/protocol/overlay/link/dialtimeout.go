@@ -12,6 +12,8 @@ import (
 const (
 	// longDialTimeout exceeds any round trip with which a handshake ends within HandshakeTimeout.
 	longDialTimeout = 2500 * time.Millisecond
+	// minSlowDialDuration is below env.DialTimeout, because the transport times a dial with its own timer.
+	minSlowDialDuration = env.DialTimeout * 3 / 4
 	// longDialPeriod is the number of timeouts in a row after which a long one recurs.
 	longDialPeriod = 4
 	// dialTimeoutLifetime is how long a dial affects the next one to its endpoint.
@@ -38,15 +40,15 @@ func (d *dialTimeouts) selectDialTimeout(endpoint string, isUnverified bool) tim
 
 // recordDialTimeout runs when a dial has ended in any way.
 func (d *dialTimeouts) recordDialTimeout(dial *Link) {
-	if !dial.IsAccepted && d.timeoutCounts.Clock.Now()-dial.OpenedAt >= env.DialTimeout {
+	if !dial.IsAccepted && d.timeoutCounts.Clock.Now()-dial.OpenedAt >= minSlowDialDuration {
 		count, _ := d.timeoutCounts.GetEntry(dial.endpoint)
 		d.timeoutCounts.PutEntry(dial.endpoint, count+1)
 	}
 }
 
-// recordRoundTrip gives the next dial the long timeout if the accepted dial needed it.
+// recordRoundTrip gives the next dial the long timeout if the accepted dial needed it, or nearly.
 func (d *dialTimeouts) recordRoundTrip(dial *Link) {
-	if dial.AcceptedAt-dial.OpenedAt >= env.DialTimeout {
+	if dial.AcceptedAt-dial.OpenedAt >= minSlowDialDuration {
 		d.timeoutCounts.PutEntry(dial.endpoint, 1)
 	} else {
 		d.timeoutCounts.RemoveKey(dial.endpoint)

@@ -16,6 +16,7 @@ const (
 	minFloodDuration = 400 * time.Millisecond
 	// The report of a witness that answers no further request counts for reportLifetime and two of its round trips,
 	// because that witness may be gone too. Against evidence it counts as long as a link would, in case its disk stalls.
+	// No report expires before its witness has had the time to answer a further request.
 	reportLifetime = time.Second
 	// maxUnicastCount is the most witnesses that a check asks again one by one. It floods for more.
 	maxUnicastCount = 64
@@ -38,14 +39,17 @@ type check struct {
 type receivedReport struct {
 	*report
 	receivedAt time.Duration
+	// repeatedAt is the time of the first request to the witness after receivedAt, or env.DistantFuture.
+	repeatedAt time.Duration
 }
 
 func (r receivedReport) isCurrent(now time.Duration, opposesEvidence bool) bool {
-	lifetime := reportLifetime + 2*(r.receivedAt-r.SentAt)
+	roundTrip := r.receivedAt - r.SentAt
+	lifetime := reportLifetime + 2*roundTrip
 	if opposesEvidence {
 		lifetime = max(lifetime, env.IdleTimeout)
 	}
-	return now < r.receivedAt+lifetime
+	return now < max(r.receivedAt+lifetime, r.repeatedAt+max(minFloodDuration, 2*roundTrip))
 }
 
 func (c *check) recordReport(from hostid.Node, answer *report) {
@@ -55,7 +59,7 @@ func (c *check) recordReport(from hostid.Node, answer *report) {
 		c.roundTrip = max(c.roundTrip, now-answer.SentAt)
 	}
 	if !hasReported || answer.SentAt >= previous.SentAt {
-		c.reports[from] = receivedReport{answer, now}
+		c.reports[from] = receivedReport{answer, now, env.DistantFuture}
 	}
 }
 
@@ -170,6 +174,12 @@ func (c *check) listUnreached(hasEvidence bool) (nodes []hostid.Node) {
 // repeatRequest lets the witnesses report the end of a link.
 func (c *check) repeatRequest(question *request, witnesses []hostid.Node) {
 	witnesses = slices.DeleteFunc(witnesses, func(node hostid.Node) bool { return node == c.Self.Node })
+	for _, witness := range witnesses {
+		if latest, hasReported := c.reports[witness]; hasReported {
+			latest.repeatedAt = min(latest.repeatedAt, question.SentAt)
+			c.reports[witness] = latest
+		}
+	}
 	if question.IsDirect = true; len(witnesses) > maxUnicastCount {
 		c.network.Multicast(c.scope, witnesses, messaging.KindPresenceRequest, question)
 		return

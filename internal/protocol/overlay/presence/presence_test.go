@@ -49,3 +49,37 @@ func TestDeadHostIsAbsentOnceItsLinksHaveFailed(t *testing.T) {
 	require.Equal(t, messaging.Absent, presences[9])
 	require.Equal(t, []messaging.Presence{messaging.Undetermined, messaging.Absent}, runCheck(cluster, sites[0][0], dead, 2))
 }
+
+// A poll's timeout, which separates the updates of its check, grows to 6.4 s.
+func TestLinkedHostStaysConnectedBetweenRareUpdates(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 9, 1)
+	cluster.RunFor(time.Minute)
+	nodes := []hostid.Node{sites[1][0].ID().Node}
+	for _, origin := range sites[0] {
+		for _, declared := range [][]hostid.Node{nil, nodes} {
+			check := origin.Node.Network.StartPresenceCheck()
+			for _, interval := range []time.Duration{0, 1600 * time.Millisecond, 6400 * time.Millisecond, 8 * time.Second} {
+				cluster.RunFor(interval)
+				origin.RunOnLoop("update", func() {
+					presence := check.Update(messaging.PresenceRequest{Silent: nodes, Declared: declared})[nodes[0]]
+					require.True(t, presence.IsAwaited(), "%s reports presence %d after %v", origin, presence, interval)
+				})
+			}
+		}
+	}
+}
+
+func TestReportOfADeadWitnessExpires(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 9, 9)
+	origin, target := sites[0][0], simulator.DestroyHosts(sites[1][0])[0].Node
+	check, request := origin.Node.Network.StartPresenceCheck(), messaging.PresenceRequest{Silent: []hostid.Node{target}}
+	var presences []messaging.Presence
+	for index := range 12 {
+		origin.RunOnLoop("update", func() { presences = append(presences, check.Update(request)[target]) })
+		if cluster.RunFor(updateInterval); index == 0 {
+			simulator.DestroyHosts(sites[1][1:]...)
+		}
+	}
+	require.Equal(t, messaging.Connected, presences[1])
+	require.Equal(t, messaging.Absent, presences[11])
+}

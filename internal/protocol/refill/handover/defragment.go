@@ -22,6 +22,8 @@ const (
 	maxBatchSize = 32
 	// A host that owns at most maxTidyCIDRCount CIDRs returns only whole ranges.
 	maxTidyCIDRCount = 4
+	// recentReturnCount covers the rounds of a cycle in which two hosts exchange fragments.
+	recentReturnCount = 4 * maxBatchSize
 )
 
 // Policy says what the host can do without.
@@ -38,7 +40,8 @@ type Policy interface {
 
 // Defragmenter merges the host's adjacent ranges, and returns unused fragments to
 // the owners next to them. No return adds a range or a CIDR, and each removes one
-// or the other, so an idle fleet comes to rest.
+// or the other. That holds only for a complete return that crosses no other, so mayReturn
+// also limits the repetitions, and an idle fleet comes to rest.
 //
 // A return is only a record, which gossip delivers, so it needs no dial. It skips a
 // domain that is partly out of reach, where it could strand the addresses.
@@ -54,12 +57,20 @@ type Defragmenter struct {
 	lastRoundAt      time.Duration
 	// credit is the number of fragments that the host's share of fleetReturnRate allows.
 	credit float64
+	// recentReturns holds up to recentReturnCount returns since the host's containers last changed.
+	recentReturns []pastReturn
 }
 
 // fragment is a span without containers, and the adjacent owner that should have it.
 type fragment struct {
 	span      block.Span
 	recipient hostid.ID
+}
+
+// pastReturn is a fragment that the host has returned while it owned ownedCount addresses.
+type pastReturn struct {
+	fragment
+	ownedCount int
 }
 
 // NewDefragmenter returns a Defragmenter that is idle until Schedule. It shares
@@ -84,7 +95,11 @@ func (d *Defragmenter) ScheduleRound() { d.timer.scheduleRound() }
 func (d *Defragmenter) pollActivity() bool {
 	previous := d.polledCounts
 	d.polledCounts = d.host.Allocator.Counts()
-	return d.polledCounts.Created != previous.Created || d.polledCounts.Held != previous.Held
+	isActive := d.polledCounts.Created != previous.Created || d.polledCounts.Held != previous.Held
+	if isActive {
+		d.recentReturns = nil
+	}
+	return isActive
 }
 
 // mergeRanges leaves transfers whose sizes cancel out to the next round.
@@ -131,7 +146,9 @@ func (d *Defragmenter) computeReturnRate() float64 {
 func (d *Defragmenter) returnFragments(fragments []fragment) {
 	for _, selected := range fragments {
 		d.sender.WriteGrants(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {})
+		d.recentReturns = append(d.recentReturns, pastReturn{selected, d.polledCounts.Owned})
 	}
+	d.recentReturns = slices.Delete(d.recentReturns, 0, max(0, len(d.recentReturns)-recentReturnCount))
 	d.host.Counters["refill.fragments_returned"] += uint64(len(fragments))
 	d.credit -= float64(len(fragments))
 }
@@ -162,7 +179,7 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 			recipient, found := findRecipient(span)
 			isExport := !d.host.IsOwnDomain(recipient.Domain)
 			canExport := span.Count() <= exportableCount && d.sender.CanExport()
-			if !found || !d.policy.IsReachable(recipient.Domain) || (isExport && !canExport) {
+			if !found || !d.mayReturn(fragment{span, recipient}) || !d.policy.IsReachable(recipient.Domain) || (isExport && !canExport) {
 				continue
 			}
 			fragments, spareCount = append(fragments, fragment{span, recipient}), spareCount-span.Count()
@@ -179,6 +196,14 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 		selectFrom(cidrs, d.findSiblingOwner)
 	}
 	return fragments
+}
+
+// mayReturn allows the same pastReturn once, or twice to a lower node. Of two neighbors whose
+// simultaneous returns only swap two fragments, the higher node thus makes the last alone.
+func (d *Defragmenter) mayReturn(selected fragment) bool {
+	repeated := pastReturn{selected, d.polledCounts.Owned}
+	index := slices.Index(d.recentReturns, repeated)
+	return index < 0 || (selected.recipient.Node < d.host.Member.Self().Node && !slices.Contains(d.recentReturns[index+1:], repeated))
 }
 
 // findAdjacentOwner prefers the own domain, and then the lower neighbor, which allocates from span last.

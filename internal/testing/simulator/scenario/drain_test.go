@@ -45,7 +45,8 @@ func TestSiteKeepsItsQuorumWhenDrainedHostsAreTerminatedTogether(t *testing.T) {
 
 func TestRingComesToRestBesideADrainedHostWithContainers(t *testing.T) {
 	runScript(t, simulator.Options{CIDR: "10.32.0.0/22"}, func(s *script) {
-		const containerCount = 60
+		// The fragments outnumber the returns that the two peers remember.
+		const containerCount = 300
 		drained := s.AddHosts("a", 3)[0]
 		s.Bootstrap()
 		for index := range containerCount {

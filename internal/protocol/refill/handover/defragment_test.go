@@ -1,0 +1,53 @@
+package handover_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/block"
+	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/simulator"
+)
+
+// requireReturnsEnd gives recipient count addresses from index firstIndex of the range of owner.
+func requireReturnsEnd(t *testing.T, cluster *simulator.Cluster, owner, recipient *simulator.Host, firstIndex, count block.Offset) {
+	first := owner.Node.Allocator.CopySpace().Owned.Minimum() + firstIndex
+	described, _ := recipient.Node.Ownership.DescribeSelf()
+	owner.RunOnLoop("transfer", func() {
+		require.EqualValues(t, count, owner.Node.Ownership.Transfer([]block.Span{block.NewSpan(first, first+count)}, described, func(ring.Records) {}))
+	})
+	cluster.RunFor(2 * time.Minute)
+	returnCount := cluster.SumCounters()["refill.fragments_returned"]
+	require.GreaterOrEqual(t, returnCount, uint64(2))
+	cluster.RunFor(time.Minute)
+	require.Equal(t, returnCount, cluster.SumCounters()["refill.fragments_returned"])
+}
+
+// One address inside the first host's range belongs to the second, which returns it as a whole range. The first returns its
+// sibling in the same round. A return takes longer than the jitter of the rounds, so neither host sees the other's in time.
+func TestCrossingReturnsEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 1, 1)
+		cluster.RunFor(refilltest.SettleTime)
+		cluster.SetRoundTrip("b", 600*time.Millisecond, "a")
+		requireReturnsEnd(t, cluster, sites[0][0], sites[1][0], 19, 1)
+	}
+}
+
+// The slow host's export starts with one address of its fragment, and stalls, which drops the other.
+// The other host then returns that address to the owner of its sibling.
+func TestTruncatedReturnsEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/26"}, 1, 1)
+		slow, other := sites[0][0], sites[1][0]
+		require.Equal(t, 8, slow.AllocateMany(4)+other.AllocateMany(4))
+		cluster.RunFor(refilltest.SettleTime)
+		slow.Disk.SyncLatency = simulator.MaxSyncLatency
+		requireReturnsEnd(t, cluster, other, slow, 8, 2)
+	}
+}
