@@ -59,6 +59,11 @@ func TestRequestTimeIsDividedByKindAndCause(t *testing.T) {
 	join := b.addRecord(trace.Join, "z", 20, history.Detail{Site: "a"})
 	join.Container, join.Duration = "first", history.Second
 	b.addAllocation("z", "first", 23, 5)
+	b.run.Trace.Hosts = append(b.run.Trace.Hosts, trace.Host{Name: "remote", Site: "b"})
+	for index, name := range []string{"y", "remote"} {
+		move := b.addAllocation(name, "moved", float64(30+index), 4)
+		move.Claimed, move.Duration = buildAddress(4), history.Microseconds(7+index)*history.Millisecond
+	}
 	b.addFinalState()
 	report, err := CheckFiles([]string{b.writeFile(t)}, Options{})
 	require.NoError(t, err)
@@ -66,6 +71,8 @@ func TestRequestTimeIsDividedByKindAndCause(t *testing.T) {
 	require.Len(t, requests, len(startKindNames))
 	require.Equal(t, RequestTime{Total: 21, Unsent: 1, Socket: 2, Disk: 3, Gate: 4, Peers: 5, Processor: 6}, requests[localStart].Slowest)
 	require.Equal(t, RequestTime{Total: 3001, Launch: 1000, Unsent: 2000, Socket: 1}, requests[joinerStart].Fastest)
+	require.Equal(t, RequestTime{Total: 7, Socket: 7}, requests[intraSiteMove].Fastest)
+	require.Equal(t, RequestTime{Total: 8, Socket: 8}, requests[interSiteMove].Fastest)
 }
 
 func TestKeyWithoutAuthorStillCountsForTheVerdictOfAHeal(t *testing.T) {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"sort"
 
@@ -15,9 +16,13 @@ const (
 	grantedStart
 	claimedStart
 	joinerStart
+	intraSiteMove
+	interSiteMove
 )
 
-var startKindNames = [...]string{"local start", "start that waited for a peer", "start with a specific address", "joiner's first start"}
+var startKindNames = [...]string{
+	"local start", "start that waited for a peer", "start with a specific address", "joiner's first start", "move inside a site", "move between sites",
+}
 
 // RequestReport divides the time of one kind of successful start in the measured phase.
 type RequestReport struct {
@@ -57,9 +62,35 @@ type timedStart struct {
 
 func (s timedStart) getDuration() history.Microseconds { return s.Until - s.from }
 
+// classifyClaims returns the kind of each successful start that requested an address. It is a move
+// if another host made the previous such request for that address.
+func (r *run) classifyClaims() map[*request]int {
+	var claims []timedStart
+	r.forEachStart(Interval{0, never}, func(h *host, start *request) {
+		if start.claimed.IsValid() && start.Outcome == localapi.OK {
+			claims = append(claims, timedStart{request: start, host: h})
+		}
+	})
+	slices.SortFunc(claims, func(a, b timedStart) int { return cmp.Compare(a.scheduled, b.scheduled) })
+	kinds, holders := map[*request]int{}, map[netip.Addr]*host{}
+	for _, claim := range claims {
+		switch previous := holders[claim.claimed]; {
+		case previous == nil || previous == claim.host:
+			kinds[claim.request] = claimedStart
+		case previous.Site == claim.host.Site:
+			kinds[claim.request] = intraSiteMove
+		default:
+			kinds[claim.request] = interSiteMove
+		}
+		holders[claim.claimed] = claim.host
+	}
+	return kinds
+}
+
 // measureRequests needs the isRepeat marks of checkContainers.
 func (r *run) measureRequests() (reports []RequestReport) {
 	var startsByKind [len(startKindNames)][]timedStart
+	claimKinds := r.classifyClaims()
 	r.forEachStart(Interval{history.FromTraceTime(r.header.MeasureFrom), never}, func(h *host, start *request) {
 		if start.Outcome != localapi.OK || start.isRepeat {
 			return
@@ -71,7 +102,7 @@ func (r *run) measureRequests() (reports []RequestReport) {
 		case start.isSynthetic || h.wasDown(Interval{start.scheduled, start.Until}):
 			return
 		case start.claimed.IsValid():
-			kind = claimedStart
+			kind = claimKinds[start]
 		case start.Waited:
 			kind = grantedStart
 		}

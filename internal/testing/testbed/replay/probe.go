@@ -14,6 +14,7 @@ import (
 
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/network"
+	"ringlet/internal/testing/testbed/topology"
 )
 
 const (
@@ -62,11 +63,12 @@ func (d *Driver) recordSyncTimes() (err error) {
 	return nil
 }
 
-// probeRoundTrips times the refusal of a TCP connection by random other machines of the run. It dials
+// probeRoundTrips times the refusal of a TCP connection by random other machines of the same site. It dials
 // the port that is reserved for the first host's proxy, so only the remote kernel answers.
 func (d *Driver) probeRoundTrips() {
 	config := d.config.Cluster
 	others := slices.Delete(slices.Clone(config.Machines), config.MachineIndex, config.MachineIndex+1)
+	others = slices.DeleteFunc(others, func(other topology.Machine) bool { return other.Site != config.Machines[config.MachineIndex].Site })
 	if len(others) == 0 || config.NetworkMode == network.ModeProxy {
 		return
 	}
