@@ -19,6 +19,7 @@ func TestReplacedDiskDoesNotServe(t *testing.T) {
 		s.RunFor(time.Minute)
 		s.Zero(a[2].AllocateMany(5))
 		s.False(a[2].IsRunning())
+		s.NotErrorIs(a[2].CheckStart(), simulator.ErrNewIdentity)
 
 		a[2].RebootWithDisk(current)
 		s.RunFor(time.Minute)
