@@ -22,4 +22,4 @@
 
 **Closed without a change of the code.** The remainder needs a rollback to a release that does not update the location record. The rollback target is now 6a547762, which updates it, so `TestBootWithTheReplacedDiskWaitsForTheNewOne` covers the case, and the expected failure is gone. For 4c224661 no fix exists: the first disk and the record are then the same bytes as after a temporary mount. Outdating the first disk at a clean shutdown was considered, but a temporary mount also ends with one.
 
-**That was too early.** 6a547762 updates no record on a full root disk. The remainder is open as [N602](n602-rollback-on-full-root-disk.md).
+**That was too early.** 6a547762 updates no record on a full root disk. That remainder was [N602](n602-rollback-on-full-root-disk.md).

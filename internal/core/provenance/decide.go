@@ -42,6 +42,9 @@ type Decision struct {
 	ArchiveData, ArchiveMirror Cause
 	// Sequence is the one from which to continue the state, for Verify. It can exceed the last entry's.
 	Sequence uint64
+	// IsReturn means, for Verify, that the state has since been in use in another copy. A release that could not update
+	// the record may have saved local entries there, so the host must return no address until its peers have confirmed it.
+	IsReturn bool
 	// Err explains Suspend and Refuse, and names the operator's next step.
 	Err error
 }
@@ -129,7 +132,7 @@ func (o Observations) decideBetweenTwoStates() Decision {
 
 func (o Observations) decideWithoutMirror() Decision {
 	data, mirror := o.Data, o.Mirror
-	decision := Decision{Action: Verify, Sequence: o.Record.FindStartSequence(data)}
+	decision := Decision{Action: Verify, Sequence: o.Record.FindStartSequence(data), IsReturn: o.Record.isReturnTo(data)}
 	if !data.IsUsable() {
 		decision = Decision{Action: Create}
 	}

@@ -71,11 +71,15 @@ func (r Record) FindStartSequence(data Copy) uint64 {
 	if !r.IsPending || r.StateID != data.StateID {
 		return data.Sequence
 	}
-	if data.SourceMarkerBirth == r.MarkerBirth {
+	if !r.isReturnTo(data) {
 		// A crash can have interrupted the write of StartSequence.
 		return max(data.Sequence, r.StartSequence)
 	}
 	return max(data.Sequence, r.StartSequence) + sequenceGap
+}
+
+func (r Record) isReturnTo(data Copy) bool {
+	return r.IsPending && r.StateID == data.StateID && data.SourceMarkerBirth != r.MarkerBirth
 }
 
 func (r Record) namesCopy(location Location, stateID, markerBirth uint64) bool {

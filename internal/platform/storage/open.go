@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"syscall"
 
 	"ringlet/internal/core/provenance"
@@ -167,6 +168,10 @@ func (w *writer) startWithoutMirror(
 	if err == nil && decision.ArchiveMirror != "" {
 		const reason = "the mirror held this state, which was saved in another data directory"
 		err = w.archiveMirror(found.MirrorContents, decision.ArchiveMirror, reason)
+	}
+	// This precedes the update of the record, after which no start would recognize the return.
+	if err == nil && decision.IsReturn {
+		err = w.WriteFile(filepath.Join(w.DataDirectory, statedir.LongDowntimeFileName), nil)
 	}
 	if err != nil {
 		return err

@@ -35,25 +35,6 @@ func TestRollbackSurvivesAKillWhileTheWriteOfItsFileStalls(t *testing.T) {
 	knownbug.ExpectFailure(t, "N51", violation, "the next start lacks the rollback")
 }
 
-// Commit 6a547762 updates no record on a full root disk, and acknowledges changes all the same.
-func TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
-	host, previous, current := replaceDisk(t, true)
-	killStore(host.store)
-	host.runAsOlderRelease(func() {
-		host.openStore(Intact)
-		host.saveEntries(1)
-	})
-	host.rebootMachine()
-	current.unmountDisk()
-	previous.mountDisk()
-	var violation error
-	if store, _, err := Open(host.options); err == nil {
-		killStore(store)
-		violation = errors.New("the replaced disk was opened")
-	}
-	knownbug.ExpectFailure(t, "N602", violation, "the replaced disk was opened")
-}
-
 func TestStateSurvivesAPowerLossBeforeThePollOfAReplacedMemberDisk(t *testing.T) {
 	host, disk := startHostOnSerialDisk(t, "member/serial=1")
 	disk.serial = "member/serial=2"

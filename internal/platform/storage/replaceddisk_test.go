@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/loopdisk"
 )
 
@@ -55,7 +56,26 @@ func TestEitherDiskOfAnIdleReplacementBoots(t *testing.T) {
 			previous.mountDisk()
 		}
 		host.openStore(IntactWithoutMirror)
+		_, err := os.Stat(filepath.Join(host.options.DataDirectory, statedir.LongDowntimeFileName))
+		require.Equal(t, usesPrevious, err == nil, "only a return needs a confirmation")
 	}
+}
+
+// Commit 6a547762 updates no record on a full root disk, and acknowledges changes all the same.
+func TestReplacedDiskNeedsAConfirmationAfterAnOlderReleaseHasUsedTheNewOne(t *testing.T) {
+	host, previous, current := replaceDisk(t, true)
+	killStore(host.store)
+	host.runAsOlderRelease(func() {
+		host.openStore(Intact)
+		host.saveEntries(1)
+	})
+	host.rebootMachine()
+	current.unmountDisk()
+	previous.mountDisk()
+	store, _, err := Open(host.options)
+	require.NoError(t, err)
+	killStore(store)
+	require.FileExists(t, filepath.Join(host.options.DataDirectory, statedir.LongDowntimeFileName))
 }
 
 func TestDiskThatAnOlderReleaseHasReplacedBoots(t *testing.T) {

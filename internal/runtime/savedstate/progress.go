@@ -18,9 +18,9 @@ const (
 	// modification time is when the host was last known to be allocating.
 	LastAliveFileName = "last-alive"
 	lastAliveInterval = 30 * time.Second
-	// longDowntimeFileName names an empty file in the data directory. It exists from the moment that the host finds a long or
-	// negative downtime until the host allocates, so that no change of the clock makes that downtime a short one.
-	longDowntimeFileName = "long-downtime"
+	// longDowntimeFileName exists from the moment that the host finds a long or negative downtime
+	// until the host allocates, so that no change of the clock makes that downtime a short one.
+	longDowntimeFileName = statedir.LongDowntimeFileName
 )
 
 func (s *State) getLastAlivePath() string { return filepath.Join(s.dataDirectory, LastAliveFileName) }

@@ -100,8 +100,12 @@ func (h *Host) openState() error {
 	if err := h.CheckStart(); err != nil {
 		return err
 	}
-	if provenance.Decide(h.observeState()).DiscardsVerification() {
+	decision := provenance.Decide(h.observeState())
+	if decision.DiscardsVerification() {
 		h.boot.progress = nil
+	}
+	if decision.IsReturn {
+		h.AgeDisk()
 	}
 	h.files.hasMirror, h.files.sequenceLag = true, 0
 	h.nameCopy()

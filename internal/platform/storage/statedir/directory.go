@@ -24,6 +24,9 @@ import (
 const (
 	// StateFileName names the state file in the data directory and in an archive, and the mirror.
 	StateFileName = "state.log"
+	// LongDowntimeFileName names an empty file in the data directory. While it exists, a host that has
+	// rebooted returns no address without a confirmation, whatever its clock shows.
+	LongDowntimeFileName = "long-downtime"
 	// MirrorDirectoryName names the subdirectory of the runtime directory that holds the mirror.
 	MirrorDirectoryName = "mirror"
 	temporaryNameFormat = "state-%016x.tmp"

@@ -9,6 +9,22 @@ import (
 	"ringlet/internal/core/provenance"
 )
 
+// Commit 6a547762 decodes a provenance.Record, and ignores other keys.
+func TestPreviousReleaseRefusesAReturnFromAPendingCopy(t *testing.T) {
+	location := provenance.Location{ResolvedPath: "/data", MountPoint: "/data"}
+	record := provenance.Record{}.NameCopy(location, 0, 7, 1, 0).OutdateOtherCopies(2).NameCopy(location, 0, 7, 2, 5)
+	encoded, err := encodeRecord(record)
+	require.NoError(t, err)
+	found := provenance.Observations{
+		Location: location, Data: provenance.Copy{StateID: 7, Sequence: 5, AcknowledgedSequence: 5, MarkerBirth: 1, SourceMarkerBirth: 1},
+	}
+	require.NoError(t, json.Unmarshal(encoded, &found.Record))
+	require.Equal(t, provenance.Refuse, provenance.Decide(found).Action)
+	found.Record, err = parseRecord(encoded)
+	require.NoError(t, err)
+	require.Equal(t, provenance.Verify, provenance.Decide(found).Action)
+}
+
 func FuzzParseRecord(f *testing.F) {
 	f.Add(`{"version":1,"state_id":18446744073709551615,"resolved_path":"/var/lib/ringlet","is_pending":true}` + "\r\n")
 	f.Add("/var/lib/ringlet\n7 21 30 true 0")
@@ -26,7 +42,7 @@ func FuzzParseRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded, err := json.Marshal(encodedRecord{recordVersion, record})
+		encoded, err := encodeRecord(record)
 		require.NoError(t, err)
 		decoded, err := parseRecord(encoded)
 		require.NoError(t, err)

@@ -31,6 +31,15 @@ var ErrUnrecorded = errors.New("cannot write the location record, without which 
 type encodedRecord struct {
 	Version int `json:"version"`
 	provenance.Record
+	// IsAutomatic means that IsAdopted is set only for commit 6a547762, which then refuses a return to the
+	// previous copy. That release would serve from it without a confirmation.
+	IsAutomatic bool `json:"auto,omitempty"`
+}
+
+func encodeRecord(record provenance.Record) ([]byte, error) {
+	encoded := encodedRecord{Version: recordVersion, Record: record, IsAutomatic: record.IsPending && !record.IsAdopted}
+	encoded.IsAdopted = record.IsAdopted || encoded.IsAutomatic
+	return json.Marshal(encoded)
 }
 
 type recordFile struct {
@@ -83,6 +92,7 @@ func parseRecord(content []byte) (provenance.Record, error) {
 	if decoded.Version != recordVersion {
 		return provenance.Record{}, fmt.Errorf("it has version %d, expected %d", decoded.Version, recordVersion)
 	}
+	decoded.IsAdopted = decoded.IsAdopted && !decoded.IsAutomatic
 	return decoded.Record, nil
 }
 
@@ -163,7 +173,7 @@ func (d *Directories) saveRecord(record provenance.Record) error {
 
 // writeRecord pads the file to one sector. A full disk then still permits an overwrite, which a power loss cannot tear.
 func (d *Directories) writeRecord(record provenance.Record) error {
-	encoded, err := json.Marshal(encodedRecord{recordVersion, record})
+	encoded, err := encodeRecord(record)
 	if err = errors.Join(err, d.FileSystem.CreateDirectory(d.LocationDirectory)); err != nil {
 		return err
 	}
