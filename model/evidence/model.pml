@@ -2,7 +2,8 @@
  * The guards against evidence that names a live host by mistake:
  * internal/protocol/membership/fencehook.go, poller.go and storagewatch.go.
  * Hosts 0 and 1 have one machine ID, and host 1 joins at any time. The network is connected, and an operator may
- * name any host whose daemon runs. A host that is not destroyed has containers.
+ * name any host whose daemon runs. A host that is not destroyed has containers. A join
+ * includes the round in which an archiver returns an earlier holder of its machine ID to the history.
  */
 
 #include "../check.pml"
@@ -15,10 +16,11 @@ mtype = {
   answer_without_log,  /* A host says that it is alive without waiting for its disk. */
   ignore_shared_id,    /* The fence hook is not asked about a machine ID that two members have, */
   remember_shared_id,  /* or that an epoch has recorded as shared, */
-  remember_former_id   /* or that a former member had. */
+  remember_former_id,  /* or that a former member had. */
+  archive_former_id    /* The archivers return a forgotten former member to the history. */
 };
 
-byte members = BIT(0), joined = BIT(0), former_members;
+byte members = BIT(0), joined = BIT(0), former_members, archived_members;
 byte running = BIT(0) | BIT(1);
 byte destroyed, failed_disks;
 bit is_recorded_as_shared;
@@ -39,9 +41,12 @@ inline retire_host(host) {
 
 active [2] proctype host() {
   do
-  :: d_step { !CONTAINS(joined | destroyed, _pid) -> ADD(joined, _pid); ADD(members, _pid) }
+  :: d_step { !CONTAINS(joined | destroyed, _pid) -> ADD(joined, _pid); ADD(members, _pid); former_members = former_members | archived_members }
   :: d_step { /* A round records the shared ID, and later departures overwrite the former member. */
        COUNT(joined) > 1 && former_members != 0 -> is_recorded_as_shared = IS_ENFORCED(remember_shared_id); former_members = 0
+     }
+  :: d_step { /* Later departures overwrite the former member before its machine is reinstalled. */
+       COUNT(joined) == 1 && former_members != 0 -> archived_members = (IS_ENFORCED(archive_former_id) -> former_members : 0); former_members = 0
      }
   :: d_step { !CONTAINS(destroyed, _pid) -> running = running ^ BIT(_pid) }
   :: d_step { failed_disks = failed_disks ^ BIT(_pid) }

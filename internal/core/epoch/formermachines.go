@@ -9,16 +9,16 @@ import (
 )
 
 // machineHistory holds the machine IDs of former members, because a report about one may arrive after the machine's reinstallation.
-const machineHistory history[formerMachine] = 1024
+const machineHistory history[FormerMachine] = 1024
 
-// formerMachine is a hash of a machine ID, followed by the low formerNodeBits of the node that had it.
+// FormerMachine is a hash of a machine ID, followed by the low formerNodeBits of the node that had it.
 // It is part of the wire and disk formats.
-type formerMachine uint64
+type FormerMachine uint64
 
 const formerNodeBits = 24
 
-func hashMachine(member *Member) formerMachine {
-	return formerMachine(xxh3.HashString(hostid.NormalizeMachineID(member.MachineID))<<formerNodeBits | uint64(member.ID.Node)&(1<<formerNodeBits-1))
+func hashMachine(member *Member) FormerMachine {
+	return FormerMachine(xxh3.HashString(hostid.NormalizeMachineID(member.MachineID))<<formerNodeBits | uint64(member.ID.Node)&(1<<formerNodeBits-1))
 }
 
 // recordFormerMachines adds each machine ID that a node has in polled, but not in its successor e.
@@ -29,4 +29,19 @@ func (e *Epoch) recordFormerMachines(polled *Epoch) {
 			machineHistory.appendEntry(e, hashMachine(former))
 		}
 	}
+}
+
+// AppendFormerMachines adds entries to the history of e, which must not be published yet.
+func (e *Epoch) AppendFormerMachines(entries []FormerMachine) {
+	for _, entry := range entries {
+		machineHistory.appendEntry(e, entry)
+	}
+}
+
+// ListFormerMachines returns the entries of the history.
+func (e *Epoch) ListFormerMachines() []FormerMachine { return machineHistory.listEntries(e) }
+
+// HasManyFormerMachines reports whether the history is at least half full.
+func (e *Epoch) HasManyFormerMachines() bool {
+	return e.Extensions[int(machineHistory)+historyChunkCount/2] != nil
 }

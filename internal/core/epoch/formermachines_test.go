@@ -1,7 +1,6 @@
 package epoch
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/core/hostid"
-	"ringlet/internal/testing/knownbug"
 )
 
 // replaceOnlyMember returns a successor of previous whose only member is a new node with machineID.
@@ -39,14 +37,6 @@ func TestEpochKeepsTheLatestFormerMachineIDsInBoundedSpace(t *testing.T) {
 		require.Less(t, len(codec.Encode(newest.ComputeDelta(next))), 400)
 	}
 	require.Less(t, len(codec.Encode(newest)), 80<<10)
-}
-
-func TestMachineIDOfAnyFormerMemberIsShared(t *testing.T) {
-	var err error
-	if !FindSharedMachineIDs([]*Epoch{replaceOnlyMember(createEpochAfterDepartures(HistoryLength+1000), "m0")})["m0"] {
-		err = errors.New("the machine ID of the first member is not shared")
-	}
-	knownbug.ExpectFailure(t, "N4", err, "the machine ID of the first member is not shared")
 }
 
 func TestRecordedMachineIDStaysSharedWithoutAFormerMember(t *testing.T) {

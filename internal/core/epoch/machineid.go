@@ -7,7 +7,7 @@ import "slices"
 // such an ID is no evidence: it may mean the other host.
 func FindSharedMachineIDs(epochs []*Epoch) map[string]bool {
 	isShared := make(map[string]bool)
-	var machines []formerMachine
+	var machines []FormerMachine
 	for _, newest := range epochs {
 		for _, machineID := range newest.SharedMachineIDs {
 			isShared[machineID] = true
@@ -20,7 +20,7 @@ func FindSharedMachineIDs(epochs []*Epoch) map[string]bool {
 		}
 	}
 	slices.Sort(machines)
-	hasSeveralNodes := make(map[formerMachine]bool)
+	hasSeveralNodes := make(map[FormerMachine]bool)
 	for index := 1; index < len(machines); index++ {
 		if previous, machine := machines[index-1], machines[index]; previous != machine && (previous^machine)>>formerNodeBits == 0 {
 			hasSeveralNodes[machine>>formerNodeBits] = true

@@ -94,6 +94,8 @@ type PollResult struct {
 	OwnEvidence []hostid.ID
 	// SharedMachineIDs is FindSharedMachineIDs of Epochs.
 	SharedMachineIDs map[string]bool
+	// EarlierHolders is the result of MachineArchive.ListEarlierHolders.
+	EarlierHolders []FormerMachine
 }
 
 func (p *PollResult) listResponders() []hostid.ID {

@@ -23,6 +23,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.addPlan(poll)
 	next.recordHookAnswers(e, poll)
 	next.recordFormerMachines(e)
+	next.AppendFormerMachines(poll.EarlierHolders)
 	next.recordLeaves(e, poll)
 	next.recordUninspected(poll)
 	return next

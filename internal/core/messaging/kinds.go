@@ -32,6 +32,8 @@ const (
 	KindLivenessRequest      Kind = 0x29
 	KindLivenessAnswer       Kind = 0x2a
 	KindHeartbeat            Kind = 0x2f
+	KindArchiveRequest       Kind = 0x36
+	KindArchiveAnswer        Kind = 0x37
 	KindSplitReport          Kind = 0x30
 	KindRelease              Kind = 0x3d
 	KindMemberAnswer         Kind = 0x3a

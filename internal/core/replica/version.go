@@ -58,6 +58,8 @@ const (
 	FeatureWithheldExports = Feature(Version6)
 	// FeaturePresenceChecks asks the fleet for its links to a silent host before a timeout counts.
 	FeaturePresenceChecks = Feature(Version6)
+	// FeatureMachineArchive lets the voters of the hubs log every former machine ID.
+	FeatureMachineArchive = Feature(Version6)
 	// FeaturePinnedRecords marks pinned addresses in the ring, so that their pins follow every transfer and takeover.
 	FeaturePinnedRecords = Feature(Version6)
 	// FeatureReversedRanges records whether a pending or draining range of a pool has ever been active.

@@ -9,6 +9,7 @@ import (
 // machineIDIndex caches epoch.FindSharedMachineIDs, which reads every member of the fleet.
 type machineIDIndex struct {
 	*process
+	archiver *machineArchiver
 
 	epochs   []*epoch.Epoch
 	isShared map[string]bool
@@ -21,9 +22,10 @@ func (i *machineIDIndex) getShared() map[string]bool {
 	return i.isShared
 }
 
-// needsRecording reports whether a member of newest has a shared machine ID that newest does not list.
+// needsRecording reports whether a member of newest has a shared machine ID that newest
+// does not list, or only the archive shows that some member has one.
 func (i *machineIDIndex) needsRecording(newest *epoch.Epoch) bool {
-	return len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
+	return len(i.archiver.earlierHolders) > 0 || len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
 }
 
 // isIdentifiable reports whether an inventory's answer about member can only mean that host. A row

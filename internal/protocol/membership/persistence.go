@@ -18,6 +18,8 @@ const (
 	_ // bootstrap.EntryInitVote
 	entryRecoveryPromise
 	entryUnreported
+	// EntryFormerMachines holds entries of the machine archive as little-endian integers instead, which a snapshot encodes faster.
+	EntryFormerMachines
 )
 
 // Restore replays one log entry, before Start.
@@ -31,6 +33,8 @@ func (m *Membership) Restore(kind env.EntryKind, payload []byte) error {
 		return restoreEntry(payload, m.exports.removeExport)
 	case entryUnreported:
 		return restoreEntry(payload, m.unreported.restoreEntry)
+	case EntryFormerMachines:
+		return m.machineIDs.archiver.restoreEntries(payload)
 	case entryVote:
 		return restoreEntry(payload, func(value vote) { m.domains.getDomain(value.Header.Domain).voter.vote = value })
 	case entryRecoveryPromise:
@@ -72,6 +76,7 @@ func (m *Membership) EmitSnapshot(emit env.Emit) {
 	emit(entryIdentity, codec.Encode(m.identity.identityRecord))
 	emit(entryRecoveryPromise, codec.Encode(m.freezer.promise))
 	m.unreported.emitSet(emit)
+	emitArchiveEntries(m.machineIDs.archiver.archive.ListEntries(), emit)
 	for _, export := range m.exports.pending {
 		emit(entryExport, codec.Encode(storedWrite{Write: export.write}))
 	}

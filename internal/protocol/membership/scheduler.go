@@ -322,7 +322,7 @@ func (s *scheduler) completeResult(result *epoch.PollResult) {
 	result.Checkpoint, result.Epochs = s.replica.Ring(), s.replica.Epochs()
 	result.MaxVoterCount, result.MaySeal = s.maxVoterCount, s.replica.Supports(replica.FeatureSeals)
 	s.addClosuresToPoll(result)
-	result.SharedMachineIDs = s.machineIDs.getShared()
+	result.SharedMachineIDs, result.EarlierHolders = s.machineIDs.getShared(), s.machineIDs.archiver.earlierHolders
 }
 
 // isAffectedBy reports whether an epoch of another domain, whose delta may be nil, can be a reason for a round.

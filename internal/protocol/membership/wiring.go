@@ -46,7 +46,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.freezer = freezer{process: p}
 	*m.waitList = waitList{process: p, domains: m.domains}
 	*m.domains = domainTable{process: p, freezer: m.freezer}
-	*m.machineIDs = machineIDIndex{process: p}
+	*m.machineIDs = machineIDIndex{process: p, archiver: m.createArchiver()}
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
 	m.releases = &releaser{process: p, domains: m.domains}
 	m.unreachable.suspects = make(map[hostid.Node]*suspect)
@@ -57,6 +57,24 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	network.Subscribe(messaging.Observer{Connected: m.handleConnected, Synchronized: m.handleSynchronized, ReachabilityChanged: m.unreachable.handleReachabilityChange})
 	state.SubscribeAt(replica.StageMembership, m.handleChange)
 	return m
+}
+
+func (m *Membership) createArchiver() *machineArchiver {
+	archiver := &machineArchiver{process: &m.process, domains: m.domains, machineIDs: m.machineIDs}
+	archiver.task = m.newTask(archiver.askNextPeer)
+	registerHandler(m, messaging.KindArchiveRequest, archiver.handleRequest)
+	registerHandler(m, messaging.KindArchiveAnswer, archiver.handleAnswer)
+	m.network.Subscribe(messaging.Observer{Synchronized: func(messaging.Peer) {
+		if archiver.archivedEpochs == nil {
+			archiver.updateArchive()
+		}
+	}})
+	m.replica.Subscribe(func(change replica.Change) {
+		if change.Epoch != nil || change.Closures != nil {
+			archiver.updateArchive()
+		}
+	})
+	return archiver
 }
 
 func (m *Membership) createDomain(id hostid.Domain) *domain {

@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/platform/storage"
 	"ringlet/internal/protocol/changecount"
 	"ringlet/internal/protocol/joiners"
+	"ringlet/internal/protocol/membership"
 )
 
 // State is an open store, with the files that the daemon keeps beside it.
@@ -47,7 +48,8 @@ func Open(options storage.Options, logger *slog.Logger) (*State, error) {
 // A scan supplies a lost allocator.EntryPass again.
 func isReplicatedEntry(kind env.EntryKind) bool {
 	return kind&env.ComponentMask == env.ReplicaEntries ||
-		kind == changecount.EntryPeerCounts || kind == joiners.EntryJoiner || kind == allocator.EntryPass
+		kind == changecount.EntryPeerCounts || kind == joiners.EntryJoiner || kind == membership.EntryFormerMachines ||
+		kind == allocator.EntryPass
 }
 
 // AddNotices adds to overview what the operator should know about the data directory and its disk.

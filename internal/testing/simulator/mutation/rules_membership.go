@@ -35,6 +35,8 @@ var membershipMutations = []Mutation{
 		Edit{"core/epoch/machineid.go", "isShared[machineID] = true", "_ = machineID"}),
 	removeTestedRule("departure-forgets-machine-id", fenceHookTests,
 		Edit{"core/epoch/successor.go", "next.recordFormerMachines(e)", ""}),
+	removeTestedRule("archived-machine-id-is-ignored", Test{"internal/protocol/membership", "TestHubsArchive"},
+		Edit{"core/epoch/successor.go", "next.AppendFormerMachines(poll.EarlierHolders)", "if len(poll.EarlierHolders) > 1 { next.AppendFormerMachines(poll.EarlierHolders) }"}),
 	removeTestedRule("closure-forgets-machine-id", fenceHookTests,
 		Edit{"protocol/membership/machineids.go", "AllEpochs()", "Epochs()"}),
 	removeTestedRule("unverified-report-is-evidence", fenceHookTests,
