@@ -8,8 +8,17 @@
 
 **Fix.** The store also compares the members when it closes.
 
-**Still open.** A power loss in those 2 s. The boot then finds the state on a disk that no daemon has seen, which equals a restored snapshot (N485). Reading sysfs in every commit would slow each start, and would not help an idle daemon. `adopt-state` brings the state back.
+**A power loss in those 2 s.** The boot then finds the state on a disk that no daemon has seen. We had judged that equal to a restored snapshot (N485), but Btrfs stores when its last `replace` has finished, and a block-level copy keeps that time. The daemon now records it with the serials. If it has changed, the state continues on the new disk, as after a long downtime: a snapshot may still have been taken in between. That also covers a `replace` while no daemon runs. With a SIGKILL in the tester's script, on a real Btrfs filesystem, the host lost 4 allocations before this change and none after it. The script of N485 still passes.
 
-**Test.** `TestCloseRecordsAReplacedMemberDisk`, and the mutation `close-ignores-member-disks`. `TestStateSurvivesAPowerLossBeforeThePollOfAReplacedMemberDisk` is expected to fail.
+**Still open.** The same for LVM and MD, and for `btrfs device add` and `remove`, if the whole change falls between two polls: a longer one shows both disks to a poll. `adopt-state` brings the state back.
 
-**Cost.** A few reads of sysfs at each stop.
+| Option for those | Why not |
+|---|---|
+| Read sysfs in every commit | It slows each start, and does not help an idle daemon. |
+| Continue on any unseen member, after a confirmation | A snapshot on a new disk would run whenever its peers know nothing later. That turns a loss that one command repairs into a duplicate. |
+| Compare the member's own UUID, which `pvmove` changes and a copy keeps | It may work. It needs udev's database or the raw disk, and the test machine has no device mapper, so it was not built. |
+| Compare Btrfs's highest device ID | Growing a restored snapshot by a disk raises it too. |
+
+**Test.** `TestCloseRecordsAReplacedMemberDisk`, `TestStateOnAnUnseenDiskContinuesOnlyAfterABtrfsReplace`, and the mutation `close-ignores-member-disks`. `TestStateSurvivesAPowerLossBeforeThePollOfAReplacedMemberDisk` is expected to fail.
+
+**Cost.** A few reads of sysfs at each stop, and on Btrfs one more ioctl with each poll.

@@ -42,9 +42,9 @@ type Decision struct {
 	ArchiveData, ArchiveMirror Cause
 	// Sequence is the one from which to continue the state, for Verify. It can exceed the last entry's.
 	Sequence uint64
-	// IsReturn means, for Verify, that the state has since been in use in another copy. A release that could not update
-	// the record may have saved local entries there, so the host must return no address until its peers have confirmed it.
-	IsReturn bool
+	// NeedsConfirmation means, for Verify, that the host must return no address until its peers have confirmed it. The state is
+	// on unrecorded disks, or has since been in use in another copy, where commit 6a547762 may have saved unrecorded local entries.
+	NeedsConfirmation bool
 	// Err explains Suspend and Refuse, and names the operator's next step.
 	Err error
 }
@@ -132,7 +132,8 @@ func (o Observations) decideBetweenTwoStates() Decision {
 
 func (o Observations) decideWithoutMirror() Decision {
 	data, mirror := o.Data, o.Mirror
-	decision := Decision{Action: Verify, Sequence: o.Record.FindStartSequence(data), IsReturn: o.Record.isReturnTo(data)}
+	decision := Decision{Action: Verify, Sequence: o.Record.FindStartSequence(data)}
+	decision.NeedsConfirmation = data.HasReplacedDisk || o.Record.isReturnTo(data)
 	if !data.IsUsable() {
 		decision = Decision{Action: Create}
 	}

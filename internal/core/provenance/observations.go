@@ -107,6 +107,8 @@ type Copy struct {
 	MarkerBirth uint64
 	// SourceMarkerBirth is the MarkerBirth of the directory in which the state file was written.
 	SourceMarkerBirth uint64
+	// HasReplacedDisk means that the filesystem has moved itself to disks that no daemon has recorded.
+	HasReplacedDisk bool
 }
 
 // IsUsable reports whether the copy itself shows no reason against its use.

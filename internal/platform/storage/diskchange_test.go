@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/testing/crashfs"
 )
 
@@ -54,6 +55,32 @@ func TestCloseRecordsAReplacedMemberDisk(t *testing.T) {
 	require.NoError(t, host.store.Close())
 	host.rebootMachine()
 	host.openStore(IntactWithoutMirror)
+}
+
+func TestStateOnAnUnseenDiskContinuesOnlyAfterABtrfsReplace(t *testing.T) {
+	for name, row := range map[string]struct {
+		recorded, current string
+		expected          Outcome
+	}{
+		"first replacement":       {"\nreplaced-at=0", "\nreplaced-at=7", IntactWithoutMirror},
+		"second replacement":      {"\nreplaced-at=7", "\nreplaced-at=9", IntactWithoutMirror},
+		"copy":                    {"\nreplaced-at=0", "\nreplaced-at=0", StateArchived},
+		"copy of a replacement":   {"\nreplaced-at=7", "\nreplaced-at=7", StateArchived},
+		"canceled replacement":    {"\nreplaced-at=7", "\nreplaced-at=0", StateArchived},
+		"recorded without a time": {"", "\nreplaced-at=7", StateArchived},
+		"unreadable time":         {"\nreplaced-at=7", "", StateArchived},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host, disk := startHostOnSerialDisk(t, "member/serial=1"+row.recorded)
+			disk.serial = "member/serial=2" + row.current
+			host.saveEntries(1)
+			host.rebootMachine()
+			host.openStore(row.expected)
+			if row.expected == IntactWithoutMirror {
+				require.FileExists(t, filepath.Join(host.options.DataDirectory, statedir.LongDowntimeFileName))
+			}
+		})
+	}
 }
 
 func TestMemberDiskCanBeReplacedDuringARollback(t *testing.T) {

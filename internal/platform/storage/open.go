@@ -169,8 +169,8 @@ func (w *writer) startWithoutMirror(
 		const reason = "the mirror held this state, which was saved in another data directory"
 		err = w.archiveMirror(found.MirrorContents, decision.ArchiveMirror, reason)
 	}
-	// This precedes the update of the record, after which no start would recognize the return.
-	if err == nil && decision.IsReturn {
+	// This precedes the update of the record, after which no start would find the reason.
+	if err == nil && decision.NeedsConfirmation {
 		err = w.WriteFile(filepath.Join(w.DataDirectory, statedir.LongDowntimeFileName), nil)
 	}
 	if err != nil {

@@ -104,7 +104,7 @@ func (h *Host) openState() error {
 	if decision.DiscardsVerification() {
 		h.boot.progress = nil
 	}
-	if decision.IsReturn {
+	if decision.NeedsConfirmation {
 		h.AgeDisk()
 	}
 	h.files.hasMirror, h.files.sequenceLag = true, 0

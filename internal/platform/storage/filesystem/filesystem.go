@@ -75,6 +75,7 @@ type FileSystem interface {
 	IsTmpfs(path string) bool
 	// ReadDiskSerial returns a line ATTRIBUTE=SERIAL for each disk that holds directory, or its nearest existing
 	// parent, and has a serial. The lines are sorted. Those of Btrfs or a stacked device start with MemberPrefix.
+	// On Btrfs, a line with ReplacementPrefix may follow.
 	ReadDiskSerial(directory string) string
 	// ReadFileID returns the identity of a file or directory.
 	ReadFileID(path string) (FileID, error)

@@ -15,6 +15,10 @@ import (
 // Such a disk can be added or removed while the filesystem is mounted.
 const MemberPrefix = "member/"
 
+// ReplacementPrefix begins a last line with the Unix time at which the filesystem's latest `btrfs replace` has
+// finished, or 0. The filesystem stores that time, so it outlasts a power loss, and a block-level copy keeps it.
+const ReplacementPrefix = "\nreplaced-at="
+
 // serialAttributes are the sysfs attributes of virtio, of NVMe and of SCSI disks.
 var serialAttributes = []string{"serial", "device/serial", "device/wwid"}
 
@@ -24,7 +28,12 @@ func (OS) ReadDiskSerial(directory string) string {
 	for unix.Stat(directory, &status) != nil && directory != filepath.Dir(directory) {
 		directory = filepath.Dir(directory)
 	}
-	return readSysfsSerial("/sys", status.Dev, readBtrfsUUID(directory))
+	btrfsUUID := readBtrfsUUID(directory)
+	serial := readSysfsSerial("/sys", status.Dev, btrfsUUID)
+	if serial != "" && btrfsUUID != "" {
+		serial += describeBtrfsReplacement(directory)
+	}
+	return serial
 }
 
 // readSysfsSerial is ReadDiskSerial for the filesystem on device. A Btrfs filesystem
@@ -78,14 +87,40 @@ func readBtrfsUUID(directory string) string {
 	if unix.Statfs(directory, &status) != nil || uint32(status.Type) != unix.BTRFS_SUPER_MAGIC {
 		return ""
 	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return ""
-	}
-	defer Close(file)
 	var info [1024]byte
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), fsInfoRequest, uintptr(unsafe.Pointer(&info))); errno != 0 {
+	if !tryIoctl(directory, fsInfoRequest, unsafe.Pointer(&info)) {
 		return ""
 	}
 	return fmt.Sprintf("%x-%x-%x-%x-%x", info[16:20], info[20:22], info[22:24], info[24:26], info[26:32])
+}
+
+// describeBtrfsReplacement returns the line with ReplacementPrefix, or "" without CAP_SYS_ADMIN.
+func describeBtrfsReplacement(directory string) string {
+	// BTRFS_IOC_DEV_REPLACE takes a struct btrfs_ioctl_dev_replace_args of 2,600 bytes.
+	const (
+		replaceRequest = (unix.FS_IOC_GETFLAGS|unix.FS_IOC_SETFLAGS)&0xe000_0000 | 2600<<16 | 0x94<<8 | 53
+		statusCommand  = 1
+		finishedState  = 2
+	)
+	arguments := struct {
+		command, _, state, _, _, stoppedAt uint64
+		_                                  [2600 - 6*8]byte
+	}{command: statusCommand}
+	if !tryIoctl(directory, replaceRequest, unsafe.Pointer(&arguments)) {
+		return ""
+	}
+	if arguments.state != finishedState {
+		arguments.stoppedAt = 0
+	}
+	return fmt.Sprint(ReplacementPrefix, arguments.stoppedAt)
+}
+
+func tryIoctl(directory string, request uintptr, argument unsafe.Pointer) bool {
+	file, err := os.Open(directory)
+	if err != nil {
+		return false
+	}
+	defer Close(file)
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), request, uintptr(argument))
+	return errno == 0
 }

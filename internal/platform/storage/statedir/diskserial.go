@@ -39,25 +39,30 @@ func (d *Directories) readRecordedSerial(directory string) (string, error) {
 
 // describeDiskChange returns the reason for CauseMoved if the state in directory was written on other disks.
 // One disk in common suffices, as in a degraded array. Serials count only if both come from one attribute.
-func (d *Directories) describeDiskChange(directory string) (string, error) {
-	serial := d.readCurrentSerial()
+// If the filesystem shows that it has replaced a disk itself since the record, it returns isReplaced instead.
+func (d *Directories) describeDiskChange(directory string) (reason string, isReplaced bool, err error) {
+	serial, replacedAt, _ := strings.Cut(d.readCurrentSerial(), filesystem.ReplacementPrefix)
 	if serial == "" {
-		return "", nil
+		return "", false, nil
 	}
 	recorded, err := d.readRecordedSerial(directory)
+	recorded, previousReplacedAt, _ := strings.Cut(recorded, filesystem.ReplacementPrefix)
 	recordedLines, isComparable := strings.Split(recorded, "\n"), false
 	for line := range strings.SplitSeq(serial, "\n") {
 		if slices.Contains(recordedLines, line) {
-			return "", err
+			return "", false, err
 		}
 		attribute, _, _ := strings.Cut(line, "=")
 		isComparable = isComparable || strings.Contains("\n"+recorded, "\n"+attribute+"=")
 	}
 	if !isComparable {
-		return "", err
+		return "", false, err
+	}
+	if previousReplacedAt != "" && !slices.Contains([]string{"", "0", previousReplacedAt}, replacedAt) {
+		return "", true, nil
 	}
 	return fmt.Sprintf("the state was written on the disk with %s, but this disk has %s",
-		strings.Join(recordedLines, ", "), strings.ReplaceAll(serial, "\n", ", ")), nil
+		strings.Join(recordedLines, ", "), strings.ReplaceAll(serial, "\n", ", ")), false, nil
 }
 
 // HasLocationChanged reports whether the data directory is another one, or on other disks, than when the state

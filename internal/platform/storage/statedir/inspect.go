@@ -65,7 +65,7 @@ func (d *Directories) InspectState(directory string) (result Inspection, err err
 		binding, err := d.ReadBinding(result.Marker)
 		result.Reason = describeMove(header.Binding, binding)
 		if result.Reason == "" && err == nil {
-			result.Reason, err = d.describeDiskChange(directory)
+			result.Reason, result.HasReplacedDisk, err = d.describeDiskChange(directory)
 		}
 		if result.Reason != "" {
 			result.Cause = provenance.CauseMoved

@@ -63,7 +63,7 @@ var storageMutations = []Mutation{
 	removeStorageRule("replaced-file-stays-usable", "rewrite.go", "header.Binding = logformat.SupersededBinding", ""),
 	removeProvenanceRule("older-copy-displaces-state", "decide.go", "o.Data.AcknowledgedSequence <= o.Usage.FirstSequence", "false"),
 	removeStorageRule("restart-forgets-first-sequence", "statedir/manifest.go", "sequence = value.Usage.FirstSequence", ""),
-	removeProvenanceRule("return-needs-no-confirmation", "decide.go", ", IsReturn: o.Record.isReturnTo(data)", ""),
+	removeProvenanceRule("return-needs-no-confirmation", "decide.go", " || o.Record.isReturnTo(data)", ""),
 	removeProvenanceRule("displaced-copy-stays-ahead", "record.go", " + sequenceGap", ""),
 	removeStorageRule("covered-file-stays-usable", "writer.go", "w.outdateOtherCopies(frame.Entries)", "error(nil)"),
 	removeStorageRule("ignore-overwritten-file", "writer.go", " && w.log.isUnchanged()", ""),
