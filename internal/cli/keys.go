@@ -16,10 +16,12 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/clusterkey"
+	"ringlet/internal/runtime/savedstate"
 )
 
 func (app *application) newKeygenCommand() *cobra.Command {
-	return &cobra.Command{
+	var dataDirectory string
+	command := &cobra.Command{
 		Use: "keygen FILE", Short: "Write a new cluster key to FILE, which must not exist", Args: requireArguments(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := os.MkdirAll(filepath.Dir(arguments[0]), 0o700); err != nil {
@@ -28,8 +30,8 @@ func (app *application) newKeygenCommand() *cobra.Command {
 			keys := clusterkey.Keyring{clusterkey.GenerateKey()}
 			createFile, remark := keys.CreateFileWithToken, fmt.Sprintf("Wrote %s, which permits one `ringlet init`. Keep it on only one host.", arguments[0]+clusterkey.TokenSuffix)
 			// The key of a rotation reaches the daemon by any route, so the daemon might never find its token.
-			if app.isClusterMember(command.Context()) {
-				createFile, remark = keys.CreateFile, "Wrote no founding token, because this host's daemon has a cluster, or cannot be asked."
+			if app.isClusterMember(command.Context()) || savedstate.HasCluster(dataDirectory) {
+				createFile, remark = keys.CreateFile, "Wrote no founding token, because this host has a cluster, or its daemon cannot be asked."
 			}
 			if err := createFile(arguments[0]); err != nil {
 				return err
@@ -40,6 +42,8 @@ func (app *application) newKeygenCommand() *cobra.Command {
 			})
 		},
 	}
+	addDataDirectoryFlag(command.Flags(), &dataDirectory)
+	return command
 }
 
 // isClusterMember is true unless no daemon listens, or it knows no cluster.

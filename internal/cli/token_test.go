@@ -71,21 +71,38 @@ func TestKeygenOnAMemberWritesNoToken(t *testing.T) {
 	require.NoFileExists(t, directory+"/new.key.token")
 }
 
-// A configuration tool copies only the key's line, and installs the file of keygen when it provisions the host again.
-func TestRotationLeavesNoTokenOfAKeygenWithoutADaemon(t *testing.T) {
-	t.Parallel()
-	host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start().InitCluster(), filepath.Join(t.TempDir(), "new.key")
-	host.Stop()
-	runOnHost(t, host, 0, "keygen", path)
+// checkTokenAfterRotation takes a stopped host. A configuration tool copies only the line of a
+// new key, and installs the file of keygen when it provisions the host again.
+func checkTokenAfterRotation(t *testing.T, host *daemontest.Host, dataDirectory string) error {
+	path := filepath.Join(t.TempDir(), "new.key")
+	runOnHost(t, host, 0, "keygen", path, "--data-dir", dataDirectory)
 	keys, err := clusterkey.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, keys.ReplaceFile(host.Config.KeyFile))
 	host.Start().WaitUntilServing()
 	host.Stop()
 	require.NoError(t, os.Rename(path, host.Config.KeyFile))
-	var violation error
 	if len(clusterkey.FindTokens(host.Config.KeyFile)) > 0 {
-		violation = errors.New("the key of a founded cluster has a valid founding token")
+		return errors.New("the key of a founded cluster has a valid founding token")
 	}
-	knownbug.ExpectFailure(t, "N438", violation, "has a valid founding token")
+	return nil
+}
+
+func TestRotationLeavesNoTokenOfAKeygenBesideAStoppedDaemon(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start()
+	host.Stop()
+	path := filepath.Join(t.TempDir(), "first.key")
+	runOnHost(t, host, 0, "keygen", path, "--data-dir", host.Config.Storage.DataDirectory)
+	require.NotEmpty(t, clusterkey.FindTokens(path), "a waiting host has no cluster")
+	host.Start().InitCluster().Stop()
+	require.NoError(t, checkTokenAfterRotation(t, host, host.Config.Storage.DataDirectory))
+}
+
+// The empty directory stands for a machine that joins only after keygen.
+func TestRotationLeavesNoTokenOfAKeygenWithoutAState(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start().InitCluster()
+	host.Stop()
+	knownbug.ExpectFailure(t, "N438", checkTokenAfterRotation(t, host, t.TempDir()), "has a valid founding token")
 }

@@ -10,6 +10,8 @@
 
 **Rejected.** Accepting a token only beside the key file closes every form, but breaks `keygen`, a copy and `init` on one machine, which the manual permits.
 
-**What remains.** `keygen` on a machine without a running daemon sees what it sees before a first installation, so it writes a token. The runbook therefore still says to delete one.
+**Third fix.** A member whose daemon is stopped still has its state. `keygen` reads that too, in the configured `data-dir`, and writes no token if it has a cluster. A machine with the state of an abandoned cluster therefore needs `reset` before `keygen`, or `init --without-token`.
 
-**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey` and `TestKeygenOnAMemberWritesNoToken`. `TestRotationLeavesNoTokenOfAKeygenWithoutADaemon` is the expected failure of what remains.
+**What remains.** `keygen` on a machine that has not joined yet sees what it sees before a first installation, so it writes a token. It stays valid if that machine later joins with only the key's line, and then loses its state as it gets the original file. The runbook therefore still says to delete one.
+
+**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey`, `TestKeygenOnAMemberWritesNoToken` and `TestRotationLeavesNoTokenOfAKeygenBesideAStoppedDaemon`. `TestRotationLeavesNoTokenOfAKeygenWithoutAState` is the expected failure of what remains.

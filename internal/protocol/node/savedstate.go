@@ -38,6 +38,12 @@ func readSavedReplica(replay replayFunc) (hostid.Node, *replica.Replica, error) 
 	return stored.Node, state, nil
 }
 
+// HasSavedCluster reports whether a log has a genesis.
+func HasSavedCluster(replay replayFunc) bool {
+	_, state, _ := readSavedReplica(replay)
+	return state != nil
+}
+
 // HasSavedIdentityEnded reports whether the log later shows that the cluster has ended the identity in the log earlier.
 // An unreadable log shows nothing.
 func HasSavedIdentityEnded(earlier, later replayFunc) bool {

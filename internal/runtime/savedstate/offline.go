@@ -14,6 +14,8 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/eventloop"
 	"ringlet/internal/platform/storage"
+	"ringlet/internal/platform/storage/logformat"
+	"ringlet/internal/platform/storage/statedir"
 	"ringlet/internal/protocol/node"
 )
 
@@ -46,6 +48,13 @@ func Adopt(options storage.Options) error {
 		}
 	}
 	return adoption.Commit()
+}
+
+// HasCluster reports whether dataDirectory holds a readable state with a cluster. It takes no lock.
+func HasCluster(dataDirectory string) bool {
+	data, _ := os.ReadFile(filepath.Join(dataDirectory, statedir.StateFileName))
+	contents, _ := logformat.Parse(data)
+	return node.HasSavedCluster(contents.VisitEntries)
 }
 
 // checkUnneeded returns an error if containers or a quorum may depend on the state in replay.
