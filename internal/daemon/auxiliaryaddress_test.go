@@ -28,20 +28,24 @@ func TestRefusedAuxiliaryAddressIsUnreservedWhileAHostIsSilent(t *testing.T) {
 
 // checkReservedAfterInterruptedUnreserve requests a reserved auxiliary address while the
 // voter holds a proposal to unreserve it. The voter resumes after voterDelay, or after the request.
+// The address must be reserved in the end. The result is an error if it was not at some time after the request.
 func checkReservedAfterInterruptedUnreserve(t *testing.T, voterDelay time.Duration) error {
 	host, prefix := startSingleHost(t, "10.32.0.0/24"), netip.MustParsePrefix("10.32.0.20/32")
 	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()))
 	baseRevision := host.Daemon.GetPlanRevision()
+	hasEnded := host.Daemon.WatchReservationEnd(prefix.Addr())
 
 	unblock := sync.OnceFunc(host.Daemon.InterruptUnreserve(prefix))
 	defer unblock()
 	require.True(t, host.Daemon.IsReserved(prefix.Addr()))
 	defer time.AfterFunc(voterDelay, unblock).Stop()
 	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()))
+	hasEnded.Store(false)
 	unblock()
 
 	host.WaitUntil("the next plan revision", func(api.Overview) bool { return host.Daemon.GetPlanRevision() > baseRevision })
-	if !host.Daemon.IsReserved(prefix.Addr()) {
+	host.WaitUntil("the address is reserved", func(api.Overview) bool { return host.Daemon.IsReserved(prefix.Addr()) })
+	if hasEnded.Load() {
 		return fmt.Errorf("the interrupted unreserve has ended the later reservation of %s", prefix)
 	}
 	return nil

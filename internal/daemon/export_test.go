@@ -3,11 +3,13 @@ package daemon
 import (
 	"context"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/planning"
@@ -107,4 +109,18 @@ func (d *Daemon) ReserveStaticPrefix(prefix netip.Prefix) error {
 func (d *Daemon) ReservePrefix(prefix netip.Prefix) error {
 	_, err := d.current.Load().changePlan(api.PlanChange{Reserved: &api.Reservation{CIDR: prefix}})
 	return err
+}
+
+// WatchReservationEnd returns a flag that is set once a plan has no reservation of address.
+func (d *Daemon) WatchReservationEnd(address netip.Addr) *atomic.Bool {
+	hasEnded, current := new(atomic.Bool), d.current.Load()
+	current.loop.Post(func() {
+		current.node.Replica.Subscribe(func(replica.Change) {
+			plan := current.node.Replica.Plan()
+			if offset, _ := plan.ToOffset(address); !plan.IsReserved(offset) {
+				hasEnded.Store(true)
+			}
+		})
+	})
+	return hasEnded
 }

@@ -24,7 +24,7 @@ type DockerConfig struct {
 
 func (i *instance) startDockerDriver() error {
 	i.runtimes.dockerHost = &docker.LocalHost{
-		Service: i.requests, Allocator: i.node.Allocator, Lifetime: i.lifetime,
+		Service: i.requests, Allocator: i.node.Allocator, Lifetime: i.lifetime, Logger: i.logger,
 		Name: i.config.Name, EngineSocket: i.config.Runtimes.getEngineSocket(),
 		AllocateForContainer: i.allocateForDocker, LookupAddress: i.lookupAddress, ChangePlan: i.changePlan,
 		AwaitPlanRevision: i.awaitPlanRevision, IsVerifying: i.node.IsVerifying, Verified: i.verified,

@@ -29,10 +29,16 @@ func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 		return fmt.Errorf("--aux-address %s cannot be reserved, because it is outside the blocks, and a later block may contain it; "+
 			"omit it, and exclude it from such a block", address)
 	}
-	if !isInside || plan.IsReserved(offset) {
+	if !isInside || h.recordIfReserved(address) {
 		if isFirst && len(plan.Reservations) > 0 {
 			// The revision invalidates the proposal of any interrupted unreserve, as a new reservation would.
-			runOptionalCheck(h, func() (api.Empty, bool) { return api.Empty{}, h.AwaitPlanRevision() == nil })
+			isDecided := runOptionalCheck(h, func() (bool, bool) {
+				err := h.AwaitPlanRevision()
+				return err == nil, err == nil
+			})
+			if !isDecided {
+				h.beginRenewal()
+			}
 			return h.ReserveAddress(address, false)
 		}
 		return h.checkReservedUnused(plan, address)

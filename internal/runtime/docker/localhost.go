@@ -3,6 +3,7 @@ package docker
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -27,6 +28,7 @@ const (
 type LocalHost struct {
 	*request.Service
 	Allocator *allocator.Allocator
+	Logger    *slog.Logger
 	// Lifetime ends when the daemon stops.
 	Lifetime context.Context
 	// Name is that of the host, and EngineSocket the path of the engine's API.
@@ -44,6 +46,7 @@ type LocalHost struct {
 
 	// checksResumeAt is the loop time at which reservationCheckBackoff ends.
 	checksResumeAt atomic.Int64
+	unconfirmed    unconfirmedReservations
 }
 
 // Allocate implements Host.
