@@ -29,3 +29,21 @@ A container can still delay the reuse of exactly those addresses. Where the sear
 ## A further attempt
 
 `listns` still returned `ENOSYS`, on Linux 7.3. The daemon does know that its search is unfinished, but it can only wait or serve, and any container can prolong the wait. A restart is not affected by a namespace that an earlier daemon of that boot has found, since the kernel keeps its peer ID.
+
+## Waiting only for a namespace that is known to exist
+
+The daemon need not choose between always waiting and never waiting. A veth pair, or an interface that was moved, gives its namespace a peer ID, so the hidden ones have an interface that was created there, as the macvlan and ipvlan plugins do. A macvlan interface that is up adds its hardware address to its parent's unicast filter, which the host can list. So until the first search has ended, a scan that stops waiting for it fails if that filter has an address that no indexed namespace has (`netns/macvlan.go`). An unprivileged process cannot add one.
+
+A real daemon started beside 2 million descriptors and a namespace that only a late descriptor held, with a macvlan interface and 199 of the block's addresses. Each case ran once, on two cores:
+
+| Daemon | First new address | After |
+|---|---|---|
+| Before | One of the 199 | 0.25 s |
+| Now | The next unused one | 23 s |
+| Now, without that interface | An unused one | 0.27 s |
+
+`TestMacvlanIsHiddenUntilASearchFindsItsNamespace` and `TestScansFailUntilTheFirstSearchOnlyBesideAHiddenMacvlan` cover it.
+
+**Cost.** On a host with such an address, a container can again delay the first allocation after a start. A filter entry of another origin, such as a manual `bridge fdb add ... self`, has the same effect. If the search takes under 200 ms, nothing is read.
+
+**Still open.** An ipvlan interface shares its parent's hardware address, and a macvlan interface that is down adds none. The test machine has no ipvlan, so we could not look for another trace. `listns` is the complete fix, and still returned `ENOSYS` there.

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -14,10 +15,14 @@ const (
 	searchWaitTimeout = 200 * time.Millisecond
 )
 
+var errHiddenMacvlan = errors.New("a macvlan interface of this host is in a network namespace that the search of all descriptors has not reached yet")
+
 // holderSearcher searches all threads, descriptors and mount tables beside the scans,
 // because any container can make that search take minutes.
 type holderSearcher struct {
 	searchHolders func() error
+	// hasHiddenMacvlan is netns.Scanner.HasHiddenMacvlan.
+	hasHiddenMacvlan func() bool
 	// beginSearch is quarantine.Quarantine.BeginSearch.
 	beginSearch func() (finishSearch func(needsScan bool))
 	// requests has a capacity of 1, as has each of its elements.
@@ -28,6 +33,8 @@ type holderSearcher struct {
 	isSlow atomic.Bool
 	// isRunning means that a new search must first wait for another.
 	isRunning atomic.Bool
+	// hasSucceeded means that some search has ended without an error.
+	hasSucceeded atomic.Bool
 }
 
 func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
@@ -47,6 +54,7 @@ func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
 		err := h.searchHolders()
 		h.isRunning.Store(false)
 		if wasSlow := h.isSlow.Swap(time.Since(startTime) > searchWaitTimeout); err == nil {
+			h.hasSucceeded.Store(true)
 			finishSearch(wasSlow || needsScan)
 		}
 		result <- err
@@ -56,6 +64,15 @@ func (h *holderSearcher) runSearches(stopped <-chan struct{}) {
 // requestSearch ensures that a search begins after this call, and that a scan follows it.
 func (h *holderSearcher) requestSearch() {
 	wakeup.SendSignal(h.backgroundRequests)
+}
+
+// awaitNeededSearch is awaitSearch, but fails while only the first search can find a namespace that is known to exist.
+// No unprivileged process can attach an interface to the host's, so none can cause that wait.
+func (h *holderSearcher) awaitNeededSearch() (isPending bool, err error) {
+	if isPending, err = h.awaitSearch(); isPending && !h.hasSucceeded.Load() && h.hasHiddenMacvlan() {
+		err = errHiddenMacvlan
+	}
+	return isPending, err
 }
 
 // awaitSearch ensures that a search begins after this call, and waits for it unless searches are slow.

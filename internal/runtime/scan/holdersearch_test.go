@@ -52,3 +52,25 @@ func TestSlowHolderSearchDelaysOnlyOneScanBriefly(t *testing.T) {
 		require.False(t, <-successes)
 	})
 }
+
+func TestScansFailUntilTheFirstSearchOnlyBesideAHiddenMacvlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results, isHidden := make(chan error), false
+		searcher := holderSearcher{
+			searchHolders: func() error { return <-results }, hasHiddenMacvlan: func() bool { return isHidden },
+			requests: make(chan chan error, 1), beginSearch: func() func(bool) { return func(bool) {} },
+		}
+		go searcher.runSearches(t.Context().Done())
+		defer close(results)
+		_, err := searcher.awaitNeededSearch()
+		require.NoError(t, err)
+		isHidden = true
+		_, err = searcher.awaitNeededSearch()
+		require.ErrorIs(t, err, errHiddenMacvlan)
+		results <- nil
+		synctest.Wait()
+		isPending, err := searcher.awaitNeededSearch()
+		require.NoError(t, err)
+		require.True(t, isPending)
+	})
+}

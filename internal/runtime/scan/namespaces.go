@@ -27,7 +27,7 @@ func (s *Scanner) readNamespaces(ticket quarantine.Ticket) gate.Scan {
 		s.holders.requestSearch()
 	} else if ticket.IsExhaustive {
 		request.SearchHolders = func() (err error) {
-			isSearchPending, err = s.holders.awaitSearch()
+			isSearchPending, err = s.holders.awaitNeededSearch()
 			return err
 		}
 	}

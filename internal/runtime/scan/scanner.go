@@ -86,7 +86,7 @@ func Start(ctx context.Context, config Config) *Scanner {
 	s.guests.findAddresses = s.namespaces.FindGuestAddresses
 	s.holders = holderSearcher{
 		searchHolders: s.namespaces.TrackHeldNamespaces, beginSearch: config.Allocator.Quarantine.BeginSearch,
-		requests: make(chan chan error, 1), backgroundRequests: make(chan struct{}, 1),
+		hasHiddenMacvlan: s.namespaces.HasHiddenMacvlan, requests: make(chan chan error, 1), backgroundRequests: make(chan struct{}, 1),
 	}
 	go s.runWorkers(ctx.Done())
 	return s
