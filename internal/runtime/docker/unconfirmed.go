@@ -57,7 +57,7 @@ func (h *LocalHost) renewReservations() {
 	h.unconfirmed.mutex.Unlock()
 	for _, address := range addresses {
 		if err := h.ReserveAddress(address, false); err != nil {
-			h.Logger.Error("an --aux-address that was accepted while this host was cut off is not protected; run `ringlet reserve`", "address", address, "error", err)
+			h.Logger.Error("an --aux-address that was accepted while this host was cut off could not be reserved again", "address", address, "error", err)
 		}
 	}
 }

@@ -89,5 +89,5 @@ var identityMutations = []Mutation{
 	removeTestedRule("write-unconfirmed", verificationTests,
 		Edit{"protocol/node/verification.go", "n.Ownership.SetReadOnly(isRestricted)", ""}),
 	removeTestedRule("ignore-disk-serial", Test{"internal/platform/storage", "DiskSerial"},
-		returnEarly("platform/storage/statedir/diskserial.go", "describeDiskChange(directory string) (string, error)", `"", nil`)),
+		returnEarly("platform/storage/statedir/diskserial.go", "describeDiskChange(directory string) (reason string, isReplaced bool, err error)", `"", false, nil`)),
 }
