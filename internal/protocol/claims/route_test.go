@@ -141,8 +141,13 @@ func TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers(t *testing.T) {
 	owners, requesters := cluster.Hosts[:8], cluster.Hosts[8:16]
 	cluster.Partition(owners, requesters)
 	cluster.RunFor(time.Minute)
-	exhaustFloodBudget(t, cluster, requesters[0])
-	knownbug.ExpectFailure(t, "N284", requesters[0].Claim(refilltest.FindLowestFree(owners[0])).Wait().Err, "has not granted it")
+	// A single pair of hosts may happen to have a route.
+	var violation error
+	for index := 0; index < len(owners) && violation == nil; index++ {
+		exhaustFloodBudget(t, cluster, requesters[index])
+		violation = requesters[index].Claim(refilltest.FindLowestFree(owners[index])).Wait().Err
+	}
+	knownbug.ExpectFailure(t, "N284", violation, "has not granted it")
 }
 
 func TestClaimFromAnotherSiteWaitsForNoOtherExport(t *testing.T) {
