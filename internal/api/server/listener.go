@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
+	"ringlet/internal/platform/wakeup"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 	acceptRetryDelay   = 10 * time.Millisecond
 	// maxBacklogTime limits the assumed wait in a backlog that never empties, but may be short.
 	maxBacklogTime = 500 * time.Millisecond
+	// acceptBatchSize connections of a backlog take about a millisecond of processor time.
+	acceptBatchSize = 8
 )
 
 // ListenUnix creates a socket that only its owner can use. It replaces a socket
@@ -56,11 +59,25 @@ type limitedListener struct {
 	poller *socketPoller
 	// backlogArrival is the earliest arrival of a connection in the listener's backlog.
 	backlogArrival time.Duration
+	// backlogCount counts the connections that have been accepted since the backlog was last empty.
+	backlogCount int
+	yielder      wakeup.Yielder
+}
+
+// yieldDuringBacklog lets the process read its peers' answers between the batches of a long backlog.
+// On a saturated machine, reading all requests first takes longer than their deadline.
+func (l *limitedListener) yieldDuringBacklog(hasBacklog bool) {
+	if l.backlogCount++; !hasBacklog {
+		l.backlogCount = 0
+	} else if l.backlogCount%acceptBatchSize == 0 {
+		l.yielder.AwaitPoll()
+	}
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
 		hasBacklog := l.poller.pollEvents()&unix.POLLIN != 0
+		l.yieldDuringBacklog(hasBacklog)
 		accepted, err := l.Listener.Accept()
 		if arrival := l.server.connections.clock.estimateArrival(); !hasBacklog {
 			l.backlogArrival = arrival
@@ -69,6 +86,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		switch {
 		case errors.Is(err, net.ErrClosed):
+			l.yielder.Close()
 			return nil, err
 		case err != nil:
 			if errors.Is(err, syscall.EMFILE) {
