@@ -19,6 +19,7 @@ import (
 	"slices"
 
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
@@ -56,6 +57,7 @@ func (r *Refill) Start(self hostid.Node) {
 	r.Timeouts.startedAt = host.Now()
 	r.topology = newTopology(host, self, r.keepLinks, func() { r.markets[0].handleTopologyChange(0) })
 	r.markets = []*market{newMarket(host, r.sender, r.Timeouts, r.topology, r.handleUpdate)}
+	r.sender.SetCoverageCheck(r.isSiteCovered)
 	r.marketTask, r.outbox = env.NewTask(host, r.updateMarkets), r.newPoolOutbox(self)
 	messaging.Register(host.Network, messaging.KindPoolMessage, r.handlePoolBatch)
 	host.Member.Subscribe(r.scheduleMarketUpdate)
@@ -136,6 +138,13 @@ func (r *Refill) findTotal(domain hostid.Domain) inventory {
 // HasWaitingRequests reports whether any local request waits for space, and so for the links.
 func (r *Refill) HasWaitingRequests() bool {
 	return slices.ContainsFunc(r.markets, func(current *market) bool { return current.waiters.countWaiters() > 0 })
+}
+
+// isSiteCovered reports whether three quarters of the site's active hosts report to matchmakers that this one reaches.
+// The voters are a sample of those hosts, and a cut ends the reports within seconds. In a site whose hosts all vote, one failure matters more.
+func (r *Refill) isSiteCovered() bool {
+	activeCount := r.topology.countActive(r.topology.domain)
+	return activeCount > epoch.MaxVoterCount && 4*r.markets[0].matchmaker.sources.sumSite(0).CoveredCount >= 3*activeCount
 }
 
 // forEachMarket returns a function that calls handle for the markets that then exist.

@@ -27,14 +27,16 @@ const (
 	maxLatency = time.Second
 )
 
-// exportQueue writes exports in batches, one batch at a time. An export cannot be
-// cancelled, so a host whose site has lost its quorum loses the use of one batch.
+// exportQueue writes exports in batches. A batch waits for the pending ones, unless it is at least as large as
+// they are. An export cannot be cancelled, so a host whose site has lost its quorum loses the use of about two batches.
 type exportQueue struct {
 	host     *Host
 	transfer func(*block.Set, ownership.Recipient, func(Grant))
 	task     *env.Task
-	queued   []*queuedExport
-	// startedAt is when the last batch began, and latency how long the last completed one took.
+	// isSiteCovered is that of Sender.SetCoverageCheck.
+	isSiteCovered func() bool
+	queued        []*queuedExport
+	// startedAt is when the pending batches began, or one of them completed, and latency how long the last completed one took.
 	startedAt, latency time.Duration
 	hasQuorumUntil     time.Duration
 }
@@ -46,7 +48,7 @@ type queuedExport struct {
 }
 
 func newExportQueue(host *Host, transfer func(*block.Set, ownership.Recipient, func(Grant))) *exportQueue {
-	q := &exportQueue{host: host, transfer: transfer}
+	q := &exportQueue{host: host, transfer: transfer, isSiteCovered: func() bool { return false }}
 	q.task = env.NewTask(host, q.writeBatch)
 	host.State.Subscribe(q.handleChange)
 	return q
@@ -82,14 +84,29 @@ func (q *exportQueue) enqueueExport(offsets *block.Set, recipient ownership.Reci
 	q.task.ScheduleWithin(poolDelay)
 }
 
+// SetCoverageCheck sets a function that reports whether most hosts of the site are known to be in reach.
+// That counts as evidence of a quorum, like a recent export.
+func (s *Sender) SetCoverageCheck(isSiteCovered func() bool) { s.exports.isSiteCovered = isSiteCovered }
+
+// computeBatchLimit returns the number of addresses that may start their export now.
+func (q *exportQueue) computeBatchLimit() int {
+	pending := Grant{Records: q.host.Member.PendingExports()}
+	hasQuorum := q.host.Now() < q.hasQuorumUntil || q.isSiteCovered()
+	switch {
+	case hasQuorum && !q.isStalled() && q.collectOffsets().Count() >= pending.CountAddresses():
+		return int(q.host.State.Plan().Size())
+	case pending.IsEmpty():
+		return max(1, q.host.Allocator.Counts().Free/trialDivisor)
+	default:
+		return 0
+	}
+}
+
 // writeBatch starts its exports in one event, so they share one quorum write.
 func (q *exportQueue) writeBatch() {
-	now, limit, isStalled := q.host.Now(), 0, q.isStalled()
+	now, limit, isStalled := q.host.Now(), q.computeBatchLimit(), q.isStalled()
 	if len(q.host.Member.PendingExports()) == 0 {
-		q.startedAt, limit = now, int(q.host.State.Plan().Size())
-		if now >= q.hasQuorumUntil {
-			limit = max(1, q.host.Allocator.Counts().Free/trialDivisor)
-		}
+		q.startedAt = now
 	}
 	for len(q.queued) > 0 && (limit > 0 || isStalled) {
 		export := q.queued[0]
@@ -105,7 +122,7 @@ func (q *exportQueue) writeBatch() {
 		q.transfer(part, export.recipient, func(grant Grant) {
 			if !grant.IsEmpty() {
 				q.host.Counters.Increment("refill.exports_sent")
-				q.latency = min(q.host.Now()-now, maxLatency)
+				q.startedAt, q.latency = q.host.Now(), min(q.host.Now()-now, maxLatency)
 				q.hasQuorumUntil = q.host.Now() + quorumLifetime + q.latency
 			}
 			if len(q.queued) > 0 {
