@@ -53,6 +53,12 @@ type Transport interface {
 	Close(link LinkID)
 }
 
+// AcceptDelayer is implemented by a Transport that can leave inbound connections in the kernel's backlog.
+type AcceptDelayer interface {
+	// DelayAccepts starts no inbound handshake for duration. It replaces the previous delay.
+	DelayAccepts(duration time.Duration)
+}
+
 // LinkHandler receives a Transport's events on the event loop, never from
 // inside a Transport call.
 type LinkHandler interface {

@@ -60,6 +60,7 @@ func (t *Transport) acceptConnections() {
 			}
 			continue
 		}
+		t.awaitAcceptDelay()
 		// While handshakes queue for a processor, new connections stay in the kernel's backlog.
 		t.handshakeLimit.acquirePermit()
 		t.handshakeLimit.releasePermit()

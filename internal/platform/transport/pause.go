@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"time"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/stall"
@@ -12,11 +13,18 @@ import (
 type heartbeatMonitor struct {
 	mutex sync.Mutex
 	stall.Detector
+	// unreportedCount is the number of pauses whose report waits for the event loop.
+	unreportedCount int
+	// acceptsAt is the clock time at which the delay of DelayAccepts ends.
+	acceptsAt time.Duration
+	// delayChanged is signaled after each change of these two.
+	delayChanged chan struct{}
 }
 
 // startPauseDetection must precede the transport's goroutines.
 func (t *Transport) startPauseDetection() {
 	t.pauses.RecordHeartbeat(wakeup.ReadClock())
+	t.pauses.delayChanged = make(chan struct{}, 1)
 	t.pauses.MinGap, t.pauses.IsEnabled = env.MinPauseDuration, true
 }
 
@@ -31,10 +39,45 @@ func (t *Transport) detectPause(isTick bool) {
 		t.pauses.RecordHeartbeat(now)
 	}
 	if pause > 0 {
+		t.pauses.unreportedCount++
 		t.config.Loop.Post(func() {
 			if t.lifetime.Err() == nil {
 				t.handler.HandleLocalPause(pause)
 			}
+			t.pauses.updateDelay(func() { t.pauses.unreportedCount-- })
 		})
+	}
+}
+
+// DelayAccepts implements env.AcceptDelayer.
+func (t *Transport) DelayAccepts(duration time.Duration) {
+	t.pauses.updateDelay(func() { t.pauses.acceptsAt = wakeup.ReadClock() + duration })
+}
+
+func (m *heartbeatMonitor) updateDelay(update func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	update()
+	wakeup.SendSignal(m.delayChanged)
+}
+
+// awaitAcceptDelay also waits for the report of a pause, because its handler may call DelayAccepts.
+func (t *Transport) awaitAcceptDelay() {
+	t.detectPause(false)
+	for t.lifetime.Err() == nil {
+		t.pauses.mutex.Lock()
+		delay := t.pauses.acceptsAt - wakeup.ReadClock()
+		if t.pauses.unreportedCount > 0 {
+			delay = env.IdleTimeout
+		}
+		t.pauses.mutex.Unlock()
+		if delay <= 0 {
+			return
+		}
+		select {
+		case <-t.lifetime.Done():
+		case <-t.pauses.delayChanged:
+		case <-time.After(delay):
+		}
 	}
 }

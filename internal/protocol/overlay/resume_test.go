@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"ringlet/internal/core/env"
 	"ringlet/internal/protocol/overlay/topology"
 )
 
@@ -104,4 +105,33 @@ func TestSlowAnswerStartsNoSecondPull(t *testing.T) {
 	restarted.gossip.SchedulePulls()
 	f.runUntil(settleTime, "convergence", f.isConverged)
 	assert.Less(t, f.computePullRatio(), 1.5)
+}
+
+// delayRecorder adds env.AcceptDelayer to the simulated transport.
+type delayRecorder struct {
+	env.Transport
+	delays []time.Duration
+}
+
+func (r *delayRecorder) DelayAccepts(duration time.Duration) { r.delays = append(r.delays, duration) }
+
+func TestResumedHostDelaysInboundLinksOnlyOnABusyMachineOfALargeFleet(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range []struct {
+		hostCount     int
+		isBusy        bool
+		expectedDelay time.Duration
+	}{{100, true, maxGossipDelay}, {100, false, 0}, {30, true, 0}} {
+		f := startCluster(t, 1, smallCIDR, scenario.hostCount)
+		paused := f.hosts[20]
+		recorder := &delayRecorder{Transport: paused.links.Transport}
+		paused.links.Transport = recorder
+		paused.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return scenario.isBusy }})
+		f.pauseHosts(paused)
+		f.runFor(10 * time.Second)
+		f.healFaults()
+		f.runFor(600 * time.Millisecond)
+		assert.Equal(t, scenario.expectedDelay, recorder.delays[0], "%+v", scenario)
+		assert.Zero(t, recorder.delays[len(recorder.delays)-1], "a host without a standing link needs its neighbors")
+	}
 }
