@@ -160,6 +160,9 @@ func (i *instance) startNode(progress verification.Progress) error {
 			close(i.stale)
 		},
 	}, i.environment, i.transport)
+	if err := i.transport.ListenForDatagrams(i.node.Overlay, i.config.VXLANPort); err != nil {
+		i.logger.Info("continuing without datagrams, so a request for another host's address needs a connection", "reason", err)
+	}
 	i.node.Allocator.Quarantine.SetHostNamespace(scan.IdentifyHostNamespace())
 	i.node.Verifier.SetAliasCheck(i.advertised.IsAlias)
 	i.node.Verifier.SetClocks(readClocks)

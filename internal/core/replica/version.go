@@ -64,6 +64,8 @@ const (
 	FeaturePinnedRecords = Feature(Version6)
 	// FeatureReversedRanges records whether a pending or draining range of a pool has ever been active.
 	FeatureReversedRanges = Feature(Version6)
+	// FeatureDatagrams sends claims, grants and quorum writes to a member without a link as datagrams.
+	FeatureDatagrams = Feature(Version6)
 )
 
 // Supports reports whether a cluster at v, or a daemon whose highest version is v, has feature.

@@ -11,7 +11,7 @@ type Traffic struct {
 	BytesSent, BytesReceived uint64
 	// FramesSent includes heartbeats.
 	FramesSent uint64
-	// BytesSentBySite omits the links that failed before the peer named its site.
+	// BytesSentBySite omits datagrams, and the links that failed before the peer named its site.
 	BytesSentBySite map[string]uint64
 }
 

@@ -1,4 +1,4 @@
-// Package transport implements env.Transport over TCP and TLS 1.3.
+// Package transport implements env.Transport over TCP and TLS 1.3, and env.DatagramSender over UDP.
 //
 // On the wire a frame is its length as a uvarint, then its bytes. A frame of
 // length 0 is a heartbeat.
@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/platform/clusterkey"
@@ -65,6 +67,11 @@ type Transport struct {
 	pauses    heartbeatMonitor
 
 	handshakeLimit computeLimit
+
+	keys atomic.Pointer[clusterkey.Keyring]
+	// datagramSocket is nil unless ListenForDatagrams has succeeded.
+	datagramSocket  *net.UDPConn
+	unsentDatagrams *semaphore.Weighted
 
 	started    chan struct{}
 	lifetime   context.Context
@@ -120,6 +127,10 @@ func (t *Transport) Shutdown() {
 	t.mutex.Lock()
 	t.cancel()
 	t.mutex.Unlock()
+	// In this order, a child process that has a copy of the UDP socket also delays the next Listen.
+	if t.datagramSocket != nil {
+		_ = t.datagramSocket.Close()
+	}
 	_ = t.listener.Close()
 	t.goroutines.Wait()
 }
@@ -132,6 +143,7 @@ func (t *Transport) SetKeys(keys clusterkey.Keyring) error {
 		return err
 	}
 	t.tlsConfig.Store(tlsConfig)
+	t.keys.Store(&keys)
 	for _, current := range t.listLinks() {
 		if session := current.session.Load(); session != nil {
 			if err := tlsConfig.VerifyConnection(session.ConnectionState()); err != nil {

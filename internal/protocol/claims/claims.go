@@ -128,7 +128,10 @@ func (c *Claims) Enqueue(request refill.Request) {
 	if request.IsStatic {
 		var sequence uint64
 		sequence, pending.cancelPin = c.host.Allocator.PinOnAdoption(request.Offset, c.host.State.Supports(replica.FeatureLoggedClaims))
-		c.host.Log.RaiseBarrierTo(sequence)
+		// A grant that carries the pin needs no earlier entry of the claimant.
+		if !c.host.State.Supports(replica.FeaturePinnedRecords) {
+			c.host.Log.RaiseBarrierTo(sequence)
+		}
 	}
 	c.queue = append(c.queue, pending)
 	c.postClaims()

@@ -7,18 +7,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
-func TestStaticClaimSyncsDuringItsDial(t *testing.T) {
-	const roundTrip, syncLatency = 3 * time.Millisecond, 2 * time.Millisecond
-	options := simulator.Options{CIDR: "10.32.0.0/16", SiteDelay: roundTrip / 2, SyncLatency: syncLatency}
-	cluster, sites := simulator.NewBootstrapped(t, options, 60)
+const roundTrip, syncLatency = 3 * time.Millisecond, 2 * time.Millisecond
+
+// measureMedianMove moves an address from each of owners to the host with the same index, unless the two have a link.
+func measureMedianMove(t *testing.T, cluster *simulator.Cluster, hosts, owners []*simulator.Host) time.Duration {
 	cluster.RunFor(time.Minute)
 	var latencies []time.Duration
-	for index, host := range sites[0][:30] {
-		owner := sites[0][30+index]
+	for index, host := range hosts {
+		owner := owners[index]
 		if _, isLinked := host.Node.Overlay.FindLinkedPeer(owner.ID().Node); isLinked {
 			continue
 		}
@@ -29,6 +30,29 @@ func TestStaticClaimSyncsDuringItsDial(t *testing.T) {
 	}
 	slices.Sort(latencies)
 	t.Logf("latencies: %v", latencies)
+	return latencies[len(latencies)/2]
+}
+
+func startSlowCluster(t *testing.T, version replica.Version, siteSizes ...int) (*simulator.Cluster, [][]*simulator.Host) {
+	t.Parallel()
+	return simulator.NewBootstrapped(t, simulator.Options{
+		CIDR: "10.32.0.0/16", SiteDelay: roundTrip / 2, InterSiteDelay: roundTrip / 2, SyncLatency: syncLatency, FoundingVersion: version,
+	}, siteSizes...)
+}
+
+func TestStaticClaimSyncsDuringItsDial(t *testing.T) {
+	cluster, sites := startSlowCluster(t, replica.Version5, 60)
 	// The round trips are TCP, TLS and the request. The syncs are those of the grant and the allocation.
-	require.Less(t, latencies[len(latencies)/2], 3*roundTrip+2*syncLatency+syncLatency/2)
+	require.Less(t, measureMedianMove(t, cluster, sites[0][:30], sites[0][30:]), 3*roundTrip+2*syncLatency+syncLatency/2)
+}
+
+func TestMoveTakesOneRoundTrip(t *testing.T) {
+	cluster, sites := startSlowCluster(t, replica.MaxVersion, 60)
+	require.Less(t, measureMedianMove(t, cluster, sites[0][:30], sites[0][30:]), roundTrip+2*syncLatency+syncLatency/2)
+}
+
+func TestMoveBetweenSitesTakesThreeRoundTrips(t *testing.T) {
+	cluster, sites := startSlowCluster(t, replica.MaxVersion, 60, 10)
+	// The round trips are to the owner, its relay and the voters. The syncs are the owner's, the voters' and the claimant's.
+	require.Less(t, measureMedianMove(t, cluster, sites[1], sites[0][50:]), 3*roundTrip+3*syncLatency+syncLatency)
 }

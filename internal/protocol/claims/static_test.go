@@ -136,8 +136,28 @@ func delayClaims(cluster *simulator.Cluster, owner *simulator.Host) (deliverClai
 	return func() { owner.RunOnLoop("receive the claim", claims[0]) }
 }
 
-func TestStaticClaimReachesNoOwnerBeforeItIsDurable(t *testing.T) {
+func TestPinnedGrantNeedsNoDurableClaim(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	host, owner := cluster.Hosts[0], cluster.Hosts[1]
+	require.NoError(t, host.AllocateNext().Wait().Err)
+	offset := refilltest.FindLowestFree(owner) + 9
+	host.Disk.SetHung(true)
+	host.Claim(offset)
+	cluster.RunFor(500 * time.Millisecond)
+	require.Equal(t, host.ID(), owner.Node.Replica.Ring().Lookup(offset).Owner)
+	host.CrashKeeping(0)
+	host.Disk.SetHung(false)
+	host.Start()
+	cluster.RunFor(time.Minute)
+	require.True(t, host.Node.Allocator.HasHold(hold.Pinned, offset))
+	require.Equal(t, 150, host.AllocateMany(150))
+	require.NoError(t, host.Claim(offset).Wait().Err)
+}
+
+// Below cluster version 6, only the claimant's log says that the grant is pinned.
+func TestStaticClaimReachesNoOwnerBeforeItIsDurable(t *testing.T) {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/24", FoundingVersion: replica.Version5}, 3)
+	cluster.RunFor(refilltest.SettleTime)
 	host, owner := cluster.Hosts[0], cluster.Hosts[1]
 	// This allocation syncs the log, because an earlier entry that is not durable would hold the claim too.
 	require.NoError(t, host.AllocateNext().Wait().Err)

@@ -50,6 +50,8 @@ type Table struct {
 	// Standing holds the established standing links, newest first: a peer that dials again has lost its earlier link.
 	Standing []*Link
 	expiry   *env.Task
+
+	preambleHash preambleHashCache
 	dialTimeouts
 	livePeers
 }

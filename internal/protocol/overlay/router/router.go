@@ -2,6 +2,7 @@
 //
 //	Router                      selects the links of a unicast or flood, and drops duplicates
 //	directLinks, standingLinks  dial the links that carry only messages
+//	datagramRouter              delivers some unicasts without a link
 //	floodBudget, dialBudget     limit the rates of floods and dials
 package router
 
@@ -32,6 +33,7 @@ func New(links *link.Table, queues *link.MessageQueues, observers *link.Observer
 		routes:      expiring.NewCache[hostid.Node, route](environment, relayRouteLifetime),
 		warnedAt:    env.DistantPast,
 	}
+	r.datagrams = newDatagramRouter(r)
 	r.standing.task = env.NewTask(environment, r.standing.maintainLinks)
 	replication.SetRouter(r.RouteMessage, r.isDuplicate)
 	return r

@@ -32,6 +32,7 @@ type Router struct {
 	gossip      *gossip.Replicator
 	direct      *directLinks
 	standing    *standingLinks
+	datagrams   *datagramRouter
 	queues      *link.MessageQueues
 	floodBudget *floodBudget
 	observers   *link.ObserverList
@@ -214,7 +215,7 @@ func (r *Router) RouteMessage(source *link.Link, m *link.Message) {
 // forwardMessage sends m toward its remote targets. source is nil at the origin.
 func (r *Router) forwardMessage(source *link.Link, m *link.Message) {
 	if m.Scope == 0 {
-		if m.Targets[0] != r.Self.Node {
+		if m.Targets[0] != r.Self.Node && (source != nil || !r.datagrams.sendUnicast(m)) {
 			r.sendOrQueue(r.selectNextHop(source, m), m)
 		}
 		return
@@ -274,6 +275,9 @@ func (r *Router) sendMessageFrame(l *link.Link, m *link.Message, frame []byte) {
 }
 
 func (r *Router) deliverMessage(m *link.Message) {
+	if !r.datagrams.recordDelivery(m) {
+		return
+	}
 	if m.Kind == messaging.KindAuditReport {
 		r.observers.ReportAnswer(m.Origin)
 	}

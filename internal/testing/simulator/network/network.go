@@ -71,6 +71,8 @@ type Network struct {
 	// CPUShare is the share of a core on which each process handles its frames and
 	// handshakes. With 0 they take no time.
 	CPUShare float64
+	// DatagramLossShare is the probability that a datagram is lost. With 1, the UDP ports are closed.
+	DatagramLossShare float64
 
 	scheduler                 *clock.Scheduler
 	random                    *rand.Rand

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -61,6 +62,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result.Counters, result.StepCount, result.VirtualTime = r.SumCounters(), r.StepCount(), r.Now()
 	}()
+	r.Network.DatagramLossShare = drawChoice(rand.New(rand.NewPCG(seed, 55)), 0, 0, 0.3, 1)
 	r.createHosts()
 	r.injectFaults()
 	r.healFaults()

@@ -1,0 +1,4 @@
+package overlay
+
+// HandleDatagram implements env.DatagramHandler.
+func (o *Overlay) HandleDatagram(frame []byte) { o.router.HandleDatagram(frame) }

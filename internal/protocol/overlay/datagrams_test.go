@@ -1,0 +1,133 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/router"
+	"ringlet/internal/testing/simulator/network"
+)
+
+// datagramFleet has an origin without a link to its targets, one of which is in another site.
+type datagramFleet struct {
+	*fleet
+	origin        *host
+	local, remote []*host
+}
+
+func startDatagramFleet(t *testing.T, version replica.Version) *datagramFleet {
+	t.Parallel()
+	f := &datagramFleet{fleet: startClusterAt(t, version, 1, smallCIDR, 20, 10)}
+	f.origin = f.hosts[5]
+	for _, target := range f.hosts {
+		if target != f.origin && !isLinked(f.origin, target) && target.peer.Site == "a" {
+			f.local = append(f.local, target)
+		} else if target != f.origin && !isLinked(f.origin, target) {
+			f.remote = append(f.remote, target)
+		}
+	}
+	return f
+}
+
+// sendMessage returns the delay of each delivery of one message, and the traffic that it has caused.
+func (f *datagramFleet) sendMessage(target *host, kind messaging.Kind) (delays []time.Duration, traffic network.Traffic) {
+	sentAt := f.scheduler.Now()
+	messaging.Register(target, kind, func(hostid.Node, *int) error {
+		delays = append(delays, f.scheduler.Now()-sentAt)
+		return nil
+	})
+	traffic = f.measureTraffic(func() {
+		f.origin.Send(target.peer.Node, kind, 1)
+		f.runFor(time.Second)
+	})
+	return delays, traffic
+}
+
+func TestDatagramReplacesTheDial(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	delays, traffic := f.sendMessage(f.local[0], messaging.KindClaimRequest)
+	require.Len(t, delays, 1)
+	require.Less(t, delays[0], 2*siteDelay)
+	require.Zero(t, traffic.Dials)
+
+	delays, traffic = f.sendMessage(f.remote[0], messaging.KindClaimRequest)
+	require.Len(t, delays, 1)
+	require.Less(t, delays[0], 2*interSiteDelay)
+	require.Zero(t, traffic.Handshakes)
+	require.Empty(t, f.origin.ListUnreachable())
+}
+
+func TestClosedDatagramPortDelaysOnlyTheFirstDial(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	f.network.DatagramLossShare = 1
+	first, _ := f.sendMessage(f.local[0], messaging.KindClaimRequest)
+	second, _ := f.sendMessage(f.local[1], messaging.KindClaimRequest)
+	require.InDelta(t, router.DatagramDialDelay+5*siteDelay, first[0], float64(siteDelay))
+	require.InDelta(t, 5*siteDelay, second[0], float64(siteDelay))
+
+	f.network.DatagramLossShare = 0
+	f.sendMessage(f.local[2], messaging.KindClaimRequest)
+	_, traffic := f.sendMessage(f.local[3], messaging.KindClaimRequest)
+	require.Zero(t, traffic.Dials)
+}
+
+func TestMessageOnBothPathsIsDeliveredOnce(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	target := f.local[0]
+	f.pauseHosts(target)
+	f.scheduler.AfterFunc(100*time.Millisecond, f.healFaults)
+	delays, traffic := f.sendMessage(target, messaging.KindWriteAcknowledgement)
+	require.Len(t, delays, 1)
+	require.Equal(t, uint64(1), traffic.Handshakes)
+}
+
+func TestDatagramWaitsForTheBarrier(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	f.origin.disk.SyncLatency = 5 * time.Millisecond
+	f.writeRecords(f.origin, 1)
+	delays, _ := f.sendMessage(f.local[0], messaging.KindGrant)
+	require.InDelta(t, f.origin.disk.SyncLatency+siteDelay, delays[0], float64(siteDelay/2))
+}
+
+func TestDatagramNeedsItsSendersEpochs(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	f.admitHosts(f.origin, f.origin)
+	target, domain := f.remote[0], f.origin.getID().Domain
+	f.network.SetFilter(func(from, to *network.Machine) bool { return to == target.machine && from != f.origin.machine })
+	var number uint32
+	messaging.Register(target, messaging.KindWriteRequest, func(hostid.Node, *int) error {
+		number = target.State.Epoch(domain).Number
+		return nil
+	})
+	f.origin.Send(target.peer.Node, messaging.KindWriteRequest, 1)
+	f.runFor(time.Second)
+	require.Equal(t, f.origin.State.Epoch(domain).Number, number)
+}
+
+func TestDatagramNeedsItsSendersPreamble(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	target, plan := f.remote[0], *f.origin.State.Plan()
+	plan.Revision++
+	require.NoError(t, f.origin.State.StorePlan(&plan, replica.Local))
+	f.network.SetFilter(func(from, to *network.Machine) bool { return to == target.machine && from != f.origin.machine })
+	hasPlan := false
+	messaging.Register(target, messaging.KindGrant, func(hostid.Node, *int) error {
+		hasPlan = target.State.Plan().Revision == plan.Revision
+		return nil
+	})
+	f.origin.Send(target.peer.Node, messaging.KindGrant, 1)
+	f.runFor(time.Second)
+	require.True(t, hasPlan)
+}
+
+func TestNoDatagramPrecedesItsClusterVersion(t *testing.T) {
+	f := startDatagramFleet(t, replica.Version5)
+	delays, _ := f.sendMessage(f.local[0], messaging.KindClaimRequest)
+	require.InDelta(t, 5*siteDelay, delays[0], float64(siteDelay))
+	require.Zero(t, f.counters["overlay.datagrams_sent"])
+}
