@@ -68,6 +68,7 @@ func TestDockerAndAPIClientsUseAPoolThroughASplitUntilItIsFull(t *testing.T) {
 		r.RecordAction(trace.Partition, "", func(record *history.Record) {
 			record.Groups = [][]string{{"a"}, {"b"}}
 			runCommand(t, "iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790,6791", "--jump", "DROP")
+			runCommand(t, "iptables", "--append", "INPUT", "--protocol", "udp", "--match", "multiport", "--ports", "6791,6792", "--jump", "DROP")
 		})
 		for index := range 3 {
 			require.Empty(t, r.startDockerContainer(b))

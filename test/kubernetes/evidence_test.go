@@ -88,6 +88,7 @@ func (c *cluster) checkStaleReports() {
 	for _, name := range []string{"a-4", reinstalledNode} {
 		hostIDs[name] = getStatus(c.nodes[name]).HostID
 		c.nodes[name].runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "DROP")
+		c.nodes[name].runCommand("iptables", "--append", "INPUT", "--protocol", "udp", "--match", "multiport", "--ports", "6791", "--jump", "DROP")
 	}
 	for name, hostID := range hostIDs {
 		c.waitForFenceHook(name)

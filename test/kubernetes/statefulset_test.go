@@ -63,6 +63,7 @@ func (c *cluster) checkStableAddressOfUnreachableNode() {
 	previous := c.getNodeOfPod(podName)
 	c.runKubectl("cordon", previous, "a-5")
 	c.nodes[previous].runCommand("iptables", "--append", "INPUT", "--protocol", "tcp", "--match", "multiport", "--ports", "6790", "--jump", "DROP")
+	c.nodes[previous].runCommand("iptables", "--append", "INPUT", "--protocol", "udp", "--match", "multiport", "--ports", "6791", "--jump", "DROP")
 	c.runKubectl("delete", "pod", podName)
 	c.waitForRefusal(podName, previous)
 	c.nodes[previous].runCommand("iptables", "--flush", "INPUT")
