@@ -51,7 +51,12 @@ func (w *waitList) waitForRounds(epochs []*epoch.Epoch, timeout time.Duration, i
 func (w *waitList) handleTimeout(pending *waiter) {
 	hasRunningRound := func(id hostid.Domain) bool {
 		rounds := w.domains.getDomain(id).scheduler
-		return w.environment.Now() < rounds.roundExpiry && rounds.pollCount <= stalledPollCount
+		expiry := rounds.roundExpiry
+		if rounds.pollCount > 0 && !rounds.isVoter() {
+			// Only voters get the heartbeats and the proposal that follow a host's answer, and the epoch may cross a slow link.
+			expiry += env.IdleTimeout
+		}
+		return w.environment.Now() < expiry && rounds.pollCount <= stalledPollCount
 	}
 	if isSatisfied := pending.isSatisfied(); isSatisfied || !slices.ContainsFunc(pending.domains, hasRunningRound) || !pending.restartTimer() {
 		w.finishWaiter(pending, isSatisfied)
