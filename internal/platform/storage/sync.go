@@ -109,8 +109,14 @@ func (s *Store) SyncPromise(sequence uint64) error {
 		return err
 	}
 	for sequence > s.promisedSequence.Load() {
-		syncDone, err := s.subscribeToMarkerSync()
-		if err == nil {
+		syncDone, mustSync, err := s.subscribeToMarkerSync()
+		switch {
+		case mustSync:
+			wait := s.beginWait(deadline)
+			if !runBefore(deadline, s.syncMarkerName) {
+				err = s.explainTimeout(wait)
+			}
+		case err == nil:
 			err = s.waitForDisk(syncDone, deadline)
 		}
 		if err != nil && sequence > s.promisedSequence.Load() {
@@ -121,15 +127,14 @@ func (s *Store) SyncPromise(sequence uint64) error {
 }
 
 // subscribeToMarkerSync returns a channel that is closed at the end of the running
-// sync of the data directory, and starts one if there is none.
-func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, err error) {
+// sync of the data directory. If there is none, the caller must run syncMarkerName.
+func (s *Store) subscribeToMarkerSync() (syncDone <-chan struct{}, mustSync bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.markerSyncDone == nil && s.failure == nil {
+	if mustSync = s.markerSyncDone == nil && s.failure == nil; mustSync {
 		s.markerSyncDone = make(chan struct{})
-		go s.syncMarkerName()
 	}
-	return s.markerSyncDone, s.failure
+	return s.markerSyncDone, mustSync, s.failure
 }
 
 func (s *Store) syncMarkerName() {

@@ -51,6 +51,20 @@ func TestMoveTakesOneRoundTrip(t *testing.T) {
 	require.Less(t, measureMedianMove(t, cluster, sites[0][:30], sites[0][30:]), roundTrip+2*syncLatency+syncLatency/2)
 }
 
+func TestRelayDoesNotHoldTheAcknowledgementThatCompletesAMajority(t *testing.T) {
+	const slowSyncLatency = 30 * time.Millisecond
+	cluster, sites := startSlowCluster(t, replica.MaxVersion, 60, 10)
+	cluster.RunFor(time.Minute)
+	voters := sites[0][0].Node.Replica.Epoch(sites[0][0].ID().Domain).Voters
+	for index, voter := range voters {
+		if index%3 > 0 {
+			cluster.FindHost(voter.Node).Disk.SyncLatency = slowSyncLatency
+		}
+	}
+	owners := slices.DeleteFunc(slices.Clone(sites[0]), func(host *simulator.Host) bool { return voters.Contains(host.ID().Node) })
+	require.Less(t, measureMedianMove(t, cluster, sites[1], owners), 3*roundTrip+slowSyncLatency+3*syncLatency)
+}
+
 func TestMoveBetweenSitesTakesThreeRoundTrips(t *testing.T) {
 	cluster, sites := startSlowCluster(t, replica.MaxVersion, 60, 10)
 	// The round trips are to the owner, its relay and the voters. The syncs are the owner's, the voters' and the claimant's.

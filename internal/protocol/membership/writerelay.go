@@ -15,6 +15,8 @@ import (
 const (
 	// acknowledgementDelay is how long a relay holds acknowledgements that complete no majority.
 	acknowledgementDelay = 10 * time.Millisecond
+	// countRetention is how long it remembers their number, so that it does not hold a slow voter's that completes one.
+	countRetention = 500 * time.Millisecond
 	// surplusVoterCount voters more than a majority get a request that needs only a majority. The
 	// others get it unless that majority and a spare voter have acknowledged it within majorityTimeout.
 	surplusVoterCount = 2
@@ -96,15 +98,14 @@ func (r *writeRelay) relayAcknowledgement(message writeAcknowledgement, newest *
 	if held == nil {
 		held = new(heldAcknowledgements)
 		r.held[request] = held
-		r.environment.AfterFunc(acknowledgementDelay, func() {
-			delete(r.held, request)
-			r.sendHeld(held)
-		})
+		r.environment.AfterFunc(countRetention, func() { delete(r.held, request) })
 	}
 	held.unsent, held.receivedCount = append(held.unsent, message), held.receivedCount+1
 	// This voter has sent its own acknowledgement directly.
 	if held.receivedCount == len(newest.Voters)/2 {
 		r.sendHeld(held)
+	} else if len(held.unsent) == 1 {
+		r.environment.AfterFunc(acknowledgementDelay, func() { r.sendHeld(held) })
 	}
 }
 
