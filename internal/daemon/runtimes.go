@@ -117,7 +117,8 @@ func (d *Daemon) serveAttachmentRelease(exchange *fasthttp.RequestCtx) error {
 }
 
 type listenerList struct {
-	Listeners []string `json:"listeners"`
+	Listeners    []string `json:"listeners"`
+	UDPListeners []string `json:"udp_listeners,omitempty"`
 }
 
 // listListeners reports a listener whose host is not an IP address as one on all addresses.
@@ -129,6 +130,9 @@ func (i *instance) listListeners(api.Empty) (list listenerList, _ error) {
 			}
 			list.Listeners = append(list.Listeners, net.JoinHostPort(host, port))
 		}
+	}
+	if address := i.transport.GetDatagramAddress(); address != nil {
+		list.UDPListeners = []string{address.String()}
 	}
 	return list, nil
 }

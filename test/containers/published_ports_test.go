@@ -94,6 +94,7 @@ func TestContainerCannotPublishAPortOfTheDaemon(t *testing.T) {
 		for mapping, isRefused := range map[string]bool{
 			`"hostPort": 6790, "protocol": "tcp"`: true, `"HostPort": 6790, "Protocol": "TCP", "HostIP": "127.0.0.1"`: true,
 			`"hostPort": 6791, "protocol": "tcp", "hostIP": "127.0.0.2"`: true,
+			`"hostPort": 6791, "protocol": "udp"`:                        true,
 			`"hostPort": 6790, "protocol": "udp"`:                        false, `"hostPort": 6790, "protocol": "tcp", "hostIP": "127.0.0.2"`: false,
 		} {
 			call.fields = `"runtimeConfig": {"portMappings": [{"containerPort": 80, ` + mapping + `}]},`

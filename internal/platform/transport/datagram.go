@@ -14,7 +14,7 @@ import (
 	"ringlet/internal/core/env"
 )
 
-// The plaintext of a datagram is the sender's Unix time in milliseconds, then the frame.
+// The plaintext of a datagram is the sender's Unix time in microseconds, then the frame.
 const (
 	timestampBytes = 8
 	// maxUnsentDatagramCount limits the datagrams that wait for the log or the socket.
@@ -41,12 +41,21 @@ func (t *Transport) ListenForDatagrams(handler env.DatagramHandler, reservedPort
 		return err
 	}
 	t.datagramSocket, t.unsentDatagrams = socket, semaphore.NewWeighted(maxUnsentDatagramCount)
+	boundAt := time.Now()
 	t.goroutines.Go(func() {
 		if t.AwaitStart() {
-			t.readDatagrams(handler)
+			t.readDatagrams(handler, boundAt)
 		}
 	})
 	return nil
+}
+
+// GetDatagramAddress returns the bound UDP address, or nil.
+func (t *Transport) GetDatagramAddress() net.Addr {
+	if t.datagramSocket == nil {
+		return nil
+	}
+	return t.datagramSocket.LocalAddr()
 }
 
 // SendDatagram implements env.DatagramSender. It resolves no DNS name.
@@ -69,7 +78,7 @@ func (t *Transport) SendDatagram(endpoint string, frame []byte, barrier uint64) 
 
 // writeDatagram treats a failure as a lost packet.
 func (t *Transport) writeDatagram(address netip.AddrPort, frame []byte, sentAt time.Time) {
-	plaintext := binary.LittleEndian.AppendUint64(make([]byte, 0, timestampBytes+len(frame)), uint64(sentAt.UnixMilli()))
+	plaintext := binary.LittleEndian.AppendUint64(make([]byte, 0, timestampBytes+len(frame)), uint64(sentAt.UnixMicro()))
 	if datagram, err := t.keys.Load().SealDatagram(append(plaintext, frame...)); err == nil {
 		count, _ := t.datagramSocket.WriteToUDPAddrPort(datagram, address)
 		t.traffic.sent.Add(uint64(max(0, count)))
@@ -77,7 +86,7 @@ func (t *Transport) writeDatagram(address netip.AddrPort, frame []byte, sentAt t
 	}
 }
 
-func (t *Transport) readDatagrams(handler env.DatagramHandler) {
+func (t *Transport) readDatagrams(handler env.DatagramHandler, boundAt time.Time) {
 	buffer, unhandled := make([]byte, bufferBytes), semaphore.NewWeighted(maxUnhandledDatagramCount)
 	for {
 		count, readErr := t.datagramSocket.Read(buffer)
@@ -95,9 +104,10 @@ func (t *Transport) readDatagrams(handler env.DatagramHandler) {
 		t.detectPause(false)
 		t.config.Loop.Post(func() {
 			defer unhandled.Release(1)
-			// The handler remembers the recent frames, so this check completes the protection against replays.
-			sentAt := time.UnixMilli(int64(binary.LittleEndian.Uint64(plaintext)))
-			if time.Since(sentAt).Abs() < env.MaxDatagramAge && t.lifetime.Err() == nil {
+			// The handler recognizes a replay of the recent frames, but not of those that an earlier process has received.
+			sentAt := time.UnixMicro(int64(binary.LittleEndian.Uint64(plaintext)))
+			maxAge := min(env.MaxDatagramAge, time.Since(boundAt))
+			if age := time.Since(sentAt); age <= maxAge && age > -env.MaxDatagramAge && t.lifetime.Err() == nil {
 				handler.HandleDatagram(plaintext[timestampBytes:])
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ func TestDatagramWaitsForItsBarrier(t *testing.T) {
 	require.True(t, client.SendDatagram(server.Address().String(), []byte("held"), 1))
 	require.True(t, client.SendDatagram(server.Address().String(), largest, 0))
 	require.Equal(t, largest, server.receiveEvent().frame)
+	const minIPv6MTU, headerBytes = 1280, 40 + 8
+	require.LessOrEqual(t, server.Traffic().BytesReceived, uint64(minIPv6MTU-headerBytes))
 	close(synced)
 	require.Equal(t, "held", string(server.receiveEvent().frame))
 
@@ -49,6 +52,7 @@ func TestDatagramWaitsForItsBarrier(t *testing.T) {
 }
 
 func TestOnlyRecentDatagramsOfAnAcceptedKeyArrive(t *testing.T) {
+	startedAt := time.Now().Add(-time.Millisecond)
 	client, server := startDatagramHost(t, skipSync, oldKey), startDatagramHost(t, skipSync, newKey, oldKey)
 	address := server.datagramSocket.LocalAddr().(*net.UDPAddr).AddrPort()
 	altered, err := clusterkey.Keyring{oldKey}.SealDatagram(make([]byte, 20))
@@ -59,6 +63,7 @@ func TestOnlyRecentDatagramsOfAnAcceptedKeyArrive(t *testing.T) {
 		require.NoError(t, err)
 	}
 	client.writeDatagram(address, []byte("replayed"), time.Now().Add(-env.MaxDatagramAge))
+	client.writeDatagram(address, []byte("for the previous process"), startedAt)
 	client.writeDatagram(address, []byte("future"), time.Now().Add(time.Hour))
 	client.writeDatagram(address, []byte("second key"), time.Now())
 	require.Equal(t, "second key", string(server.receiveEvent().frame))
@@ -68,10 +73,26 @@ func TestOnlyRecentDatagramsOfAnAcceptedKeyArrive(t *testing.T) {
 	require.NoError(t, client.SetKeys(clusterkey.Keyring{newKey}))
 	client.writeDatagram(address, []byte("new key"), time.Now())
 	require.Equal(t, "new key", string(server.receiveEvent().frame))
+	require.Zero(t, server.Traffic().BytesSent)
 }
 
-func TestDatagramsLeaveTheReservedPortFree(t *testing.T) {
+func TestLinksWorkWithoutTheDatagramPort(t *testing.T) {
 	host := startHost(t, "127.0.0.4", skipSync, oldKey)
-	require.Error(t, host.ListenForDatagrams(host, uint16(host.Address().(*net.TCPAddr).Port+1)))
+	address, _ := computeDatagramAddress(host.Address().(*net.TCPAddr).AddrPort())
+	require.Error(t, host.ListenForDatagrams(host, address.Port()))
+	if other, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)); err == nil {
+		defer other.Close()
+		require.ErrorIs(t, host.ListenForDatagrams(host, 0), syscall.EADDRINUSE)
+	}
 	require.False(t, host.SendDatagram(host.Address().String(), nil, 0))
+	connectHosts(t, host, startDatagramHost(t, skipSync, oldKey))
+}
+
+func TestEachDatagramHasItsOwnSaltAndNonce(t *testing.T) {
+	first, err := clusterkey.Keyring{oldKey}.SealDatagram(nil)
+	require.NoError(t, err)
+	second, err := clusterkey.Keyring{oldKey}.SealDatagram(nil)
+	require.NoError(t, err)
+	require.NotEqual(t, first[:16], second[:16])
+	require.NotEqual(t, first[16:28], second[16:28])
 }

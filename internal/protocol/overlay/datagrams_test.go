@@ -6,9 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/core/codec"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/protocol/overlay/router"
 	"ringlet/internal/testing/simulator/network"
 )
@@ -84,6 +87,63 @@ func TestMessageOnBothPathsIsDeliveredOnce(t *testing.T) {
 	delays, traffic := f.sendMessage(target, messaging.KindWriteAcknowledgement)
 	require.Len(t, delays, 1)
 	require.Equal(t, uint64(1), traffic.Handshakes)
+}
+
+func TestReplayedDatagramIsDeliveredOnce(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	f.network.DatagramReplayShare = 1
+	deliveryCount := 0
+	messaging.Register(f.local[0], messaging.KindGrant, func(hostid.Node, *int) error {
+		deliveryCount++
+		return nil
+	})
+	for range 100 {
+		f.origin.Send(f.local[0].peer.Node, messaging.KindGrant, 1)
+	}
+	f.runFor(time.Minute)
+	require.Equal(t, 100, deliveryCount)
+}
+
+// Each case changes one field of a datagram that the target accepts.
+func TestDatagramIsBoundToItsClusterAndBothHosts(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	target, fenced := f.local[0], f.local[1]
+	next := buildEpoch(target.State.Epoch(target.getID().Domain), fenced)
+	next.FindMember(fenced.getID()).State = epoch.Fenced
+	f.storeEpoch(target, next)
+	var valid link.Datagram
+	target.listener.Handler = datagramRecorder{target.Overlay, &valid}
+	f.sendMessage(target, messaging.KindGrant)
+	for name, change := range map[string]func(*link.Datagram){
+		"cluster or version": func(d *link.Datagram) { d.PreambleHash++ },
+		"recipient":          func(d *link.Datagram) { d.Message.Targets = []hostid.Node{fenced.peer.Node} },
+		"unlisted sender":    func(d *link.Datagram) { d.Message.Origin++ },
+		"clone":              func(d *link.Datagram) { d.Endpoint = "clone:7946" },
+		"fenced sender":      func(d *link.Datagram) { d.Message.Origin, d.Endpoint = fenced.peer.Node, fenced.peer.Endpoint },
+		"causal kind":        func(d *link.Datagram) { d.Message.Kind = causalKind },
+		"omitted epochs":     func(d *link.Datagram) { d.Message.Kind = messaging.KindWriteRequest },
+		"flood":              func(d *link.Datagram) { d.Message.Scope = messaging.Fleet },
+		"no target":          func(d *link.Datagram) { d.Message.Targets = nil },
+	} {
+		changed, rejectedCount := valid, f.counters["overlay.datagrams_rejected"]
+		changed.Message = new(*valid.Message)
+		change(&changed)
+		target.HandleDatagram(codec.Encode(changed))
+		require.Equal(t, rejectedCount+1, f.counters["overlay.datagrams_rejected"], name)
+	}
+	rejectedCount := f.counters["overlay.datagrams_rejected"]
+	target.HandleDatagram(codec.Encode(valid))
+	require.Equal(t, rejectedCount, f.counters["overlay.datagrams_rejected"])
+}
+
+type datagramRecorder struct {
+	*Overlay
+	last *link.Datagram
+}
+
+func (r datagramRecorder) HandleDatagram(frame []byte) {
+	_ = codec.Decode(frame, r.last)
+	r.Overlay.HandleDatagram(frame)
 }
 
 func TestDatagramWaitsForTheBarrier(t *testing.T) {

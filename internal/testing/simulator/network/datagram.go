@@ -1,6 +1,10 @@
 package network
 
-import "ringlet/internal/core/env"
+import (
+	"time"
+
+	"ringlet/internal/core/env"
+)
 
 // datagramOverheadBytes is the salt, nonce, timestamp and tag of a datagram.
 const datagramOverheadBytes = 16 + 12 + 8 + 16
@@ -27,14 +31,27 @@ func (t *Transport) transmitDatagram(target *Machine, frame []byte) {
 	local := &socket{transport: t, peer: &socket{transport: receiver}}
 	local.chargeCPU(outgoing)
 	n.countTraffic(t.machine, target, Traffic{Frames: 1, Bytes: uint64(len(frame) + datagramOverheadBytes)})
-	if receiver == nil || target.Key != t.machine.Key || (n.DatagramLossShare > 0 && n.random.Float64() < n.DatagramLossShare) {
+	if receiver == nil || target.Key != t.machine.Key {
 		return
 	}
 	sentAt := n.scheduler.Now()
-	receiver.loop.PostAfter(local.queueOnDepotLink(outgoing)+n.drawDelay(t.machine, target)-sentAt, func() {
-		local.peer.chargeCPU(outgoing)
-		if handler, isHandler := receiver.Handler.(env.DatagramHandler); isHandler && n.scheduler.Now()-sentAt < env.MaxDatagramAge {
-			handler.HandleDatagram(frame)
-		}
-	})
+	delay := local.queueOnDepotLink(outgoing) + n.drawDelay(t.machine, target) - sentAt
+	deliverAfter := func(delay time.Duration) {
+		receiver.loop.PostAfter(delay, func() {
+			local.peer.chargeCPU(outgoing)
+			if handler, isHandler := receiver.Handler.(env.DatagramHandler); isHandler && n.scheduler.Now()-sentAt < env.MaxDatagramAge {
+				handler.HandleDatagram(frame)
+			}
+		})
+	}
+	if !n.drawEvent(n.DatagramLossShare) {
+		deliverAfter(delay)
+	}
+	if n.drawEvent(n.DatagramReplayShare) {
+		deliverAfter(delay + n.drawDuration(2*env.MaxDatagramAge>>n.random.IntN(12)))
+	}
+}
+
+func (n *Network) drawEvent(probability float64) bool {
+	return probability > 0 && n.random.Float64() < probability
 }

@@ -73,6 +73,8 @@ type Network struct {
 	CPUShare float64
 	// DatagramLossShare is the probability that a datagram is lost. With 1, the UDP ports are closed.
 	DatagramLossShare float64
+	// DatagramReplayShare is the probability that a copy of a datagram arrives up to twice env.MaxDatagramAge later, even if it is lost.
+	DatagramReplayShare float64
 
 	scheduler                 *clock.Scheduler
 	random                    *rand.Rand

@@ -62,7 +62,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		}
 		result.Counters, result.StepCount, result.VirtualTime = r.SumCounters(), r.StepCount(), r.Now()
 	}()
-	r.Network.DatagramLossShare = drawChoice(rand.New(rand.NewPCG(seed, 55)), 0, 0, 0.3, 1)
+	datagramRandom := rand.New(rand.NewPCG(seed, 55))
+	r.Network.DatagramLossShare, r.Network.DatagramReplayShare = drawChoice(datagramRandom, 0, 0, 0.3, 1), drawChoice(datagramRandom, 0, 0.5)
 	r.createHosts()
 	r.injectFaults()
 	r.healFaults()

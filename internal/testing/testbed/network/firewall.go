@@ -118,7 +118,7 @@ func formatMachineChain(partition topology.Partition, hosts *topology.Topology) 
 	match := fmt.Sprintf("ip daddr %s ip saddr { %s }", local.Listen.Addr(), strings.Join(sources, ", "))
 	ports := fmt.Sprintf("%d-%d", local.Listen.Port(), min(int(local.Listen.Port())+machinePortCount-1, math.MaxUint16))
 	return fmt.Sprintf(
-		"chain input { type filter hook input priority 0; %[1]s tcp dport %[2]s drop; %[1]s tcp sport %[2]s drop; }\n",
+		"chain input { type filter hook input priority 0; %[1]s tcp dport %[2]s drop; %[1]s tcp sport %[2]s drop; %[1]s udp dport %[2]s drop; }\n",
 		match, ports)
 }
 

@@ -67,8 +67,11 @@ func (p *proxy) AttachHost(host topology.Host) error {
 	if err != nil {
 		return fmt.Errorf("start the proxy of host %q: %w", host.Name, err)
 	}
-	p.isListening[host.Advertise] = true
 	context.AfterFunc(p.ctx, func() { _ = listener.Close() })
+	if err := p.startDatagramRelay(host); err != nil {
+		return fmt.Errorf("start the datagram relay of host %q: %w", host.Name, err)
+	}
+	p.isListening[host.Advertise] = true
 	p.relays.Go(func() {
 		for p.ctx.Err() == nil {
 			inbound, err := listener.Accept()
@@ -97,15 +100,39 @@ func (p *proxy) Close() error {
 	return nil
 }
 
+// checkLink reports whether packets from source to destination are lost. changed is closed when that may have changed.
+func (p *proxy) checkLink(source, destination topology.Host) (isBlocked bool, changed <-chan struct{}) {
+	isBetweenDepots := source.Site != destination.Site && p.depots[source.Site] != nil && p.depots[destination.Site] != nil
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return isBetweenDepots || p.partition.IsBlocked(source, destination), p.changed
+}
+
+func (p *proxy) selectDelay(source, destination topology.Host) time.Duration {
+	if source.Site != destination.Site {
+		return p.delays.BetweenSites
+	}
+	return p.delays.InsideSite
+}
+
+// findDepotLink returns the link that packets from source to destination cross, or nil.
+func (p *proxy) findDepotLink(source, destination topology.Host) *depotLink {
+	switch {
+	case source.Site == destination.Site:
+	case p.depots[source.Site] != nil:
+		return &p.depots[source.Site].outbound
+	case p.depots[destination.Site] != nil:
+		return &p.depots[destination.Site].inbound
+	}
+	return nil
+}
+
 // waitForLink blocks until packets pass from source to destination. It returns
 // false if ctx ends first.
 func (p *proxy) waitForLink(ctx context.Context, source, destination topology.Host) bool {
-	isBetweenDepots := source.Site != destination.Site && p.depots[source.Site] != nil && p.depots[destination.Site] != nil
 	for {
-		p.mutex.RLock()
-		isBlocked, changed := p.partition.IsBlocked(source, destination), p.changed
-		p.mutex.RUnlock()
-		if !isBlocked && !isBetweenDepots {
+		isBlocked, changed := p.checkLink(source, destination)
+		if !isBlocked {
 			return true
 		}
 		select {
@@ -125,10 +152,7 @@ func (p *proxy) relayConnection(inbound net.Conn, callee topology.Host) {
 	if err != nil || !isKnown {
 		return // relaying an unidentified caller would bypass the partition
 	}
-	delay := p.delays.InsideSite
-	if caller.Site != callee.Site {
-		delay = p.delays.BetweenSites
-	}
+	delay := p.selectDelay(caller, callee)
 
 	// A caller that gives up during a partition never reaches the callee, so
 	// its attempts do not accumulate.
@@ -173,13 +197,8 @@ func readSegments(ctx context.Context, connection net.Conn, segments chan<- segm
 
 // writeSegment ignores a failure, which reaches source as the end of the opposite stream.
 func (p *proxy) writeSegment(connection net.Conn, data []byte, source, destination topology.Host) {
-	var link *depotLink
-	if depot := p.depots[source.Site]; depot != nil {
-		link = &depot.outbound
-	} else if depot = p.depots[destination.Site]; depot != nil {
-		link = &depot.inbound
-	}
-	if link == nil || source.Site == destination.Site {
+	link := p.findDepotLink(source, destination)
+	if link == nil {
 		_, _ = connection.Write(data)
 		return
 	}
