@@ -123,6 +123,7 @@ cni:
 # Where the node gets the ringlet command. Use /opt/bin if /usr is read-only, or "" for none.
 commandDirectory: /usr/local/bin
 
+# The TCP port for peers. They also use the next UDP port.
 peerPort: 6790
 metricsPort: 6791
 # The API server's URL, if the kubernetes Service does not work without a pod network.
