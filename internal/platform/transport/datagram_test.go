@@ -30,10 +30,11 @@ func startDatagramHost(t *testing.T, syncLog func(uint64) error, keys ...cluster
 func TestDatagramWaitsForItsBarrier(t *testing.T) {
 	synced := make(chan struct{})
 	client := startDatagramHost(t, func(barrier uint64) error {
-		if barrier == 2 {
-			return errors.New("the disk has failed")
-		} else if barrier == 1 {
+		switch barrier {
+		case 1:
 			<-synced
+		case 2:
+			return errors.New("the disk has failed")
 		}
 		return nil
 	}, oldKey)

@@ -63,8 +63,8 @@ func (d *datagramRouter) sendUnicast(m *link.Message) bool {
 	d.CountEvent("overlay.datagrams_sent")
 	sent := &sentDatagram{site: d.State.Epoch(member.ID.Domain).Site}
 	d.sent.PutEntry(m.Sequence, sent)
-	// A reverse path may be the only one, and its sender may expire it after this call.
-	if hasRoute := d.followRoute(nil, new(*m)) != nil; hasRoute || d.blockedSites[sent.site] {
+	// Only a new dial is worth postponing. A reverse path may be the only one, and the sender may expire it after this call.
+	if hasPath := adjacent != nil || d.followRoute(nil, new(*m)) != nil; hasPath || d.blockedSites[sent.site] {
 		d.sendOverLink(m)
 	} else {
 		sent.dialTimer = d.Environment.AfterFunc(DatagramDialDelay, func() { d.sendOverLink(m) })
