@@ -19,6 +19,7 @@ func (r *replay) scheduleBursts(header trace.Header) {
 	for _, burst := range header.Bursts {
 		for _, name := range burst.Hosts {
 			target, until := r.byName[name], r.origin+burst.At.Duration()-fillerInterval
+			target.isBursting = true
 			r.cluster.AfterFunc(burst.DrainFrom.Duration(), func() { r.fillHost(target, burst.FreeLimit*9/10, until) })
 		}
 		r.cluster.AfterFunc(burst.At.Duration(), func() { r.measureBurst(burst) })

@@ -32,6 +32,7 @@ type options struct {
 	syncLatency    time.Duration
 	siteDelay      time.Duration
 	cpuShare       float64
+	stealShare     float64
 	sampleCount    int
 	showsCounters  bool
 }
@@ -56,6 +57,7 @@ func runCommand(arguments []string, output io.Writer) error {
 	flags.DurationVar(&selected.syncLatency, "fsync", 300*time.Microsecond, "duration of one fsync in the measured phase")
 	flags.DurationVar(&selected.siteDelay, "delay", time.Millisecond, "one-way delay inside a site")
 	flags.Float64Var(&selected.cpuShare, "cpu", 1, "each host's share of a core in the measured phase; 0 makes computation free")
+	flags.Float64Var(&selected.stealShare, "steal", 0, "mean share of the measured phase in which a host has no processor")
 	flags.IntVar(&selected.sampleCount, "samples", 14, "number of intervals to print")
 	flags.BoolVar(&selected.showsCounters, "counters", false, "print the protocol counters of the measured phase")
 	if err := flags.Parse(arguments); err != nil {

@@ -24,6 +24,8 @@ type host struct {
 	*simulator.Host
 	name    string
 	idCount int
+	// isBursting means that the host is part of a burst of the trace.
+	isBursting bool
 	// unavailableAt is when the host was last seen stopped or without a free address.
 	unavailableAt time.Duration
 }

@@ -56,9 +56,10 @@ type measurement struct {
 	refusalCount int
 	// suspectRefusalCount counts the refusals while some host, reachable or not, had space throughout refusalWindow.
 	suspectRefusalCount int
-	maxLatency          time.Duration
-	burstReports        []string
-	firstStarts         []firstStart
+	// waitLatencies holds the latency of each start that its host could not serve at once.
+	waitLatencies []time.Duration
+	burstReports  []string
+	firstStarts   []firstStart
 }
 
 // firstStart is the first start of a joiner, which began to serve joinTime after its own start. call is nil if it had space.
@@ -88,7 +89,9 @@ func (m *measurement) printFirstStarts(output io.Writer) {
 }
 
 func (r *replay) recordStart(offset block.Offset, latency time.Duration, err error) {
-	r.maxLatency = max(r.maxLatency, latency)
+	if latency > 0 {
+		r.waitLatencies = append(r.waitLatencies, latency)
+	}
 	second := int((r.cluster.Now() - latency - r.startedAt) / time.Second)
 	for len(r.secondStarts) <= second {
 		r.secondStarts = append(r.secondStarts, startCounts{})
@@ -105,6 +108,15 @@ func (r *replay) recordStart(offset block.Offset, latency time.Duration, err err
 			counts.reusedSoon++
 		}
 	}
+}
+
+// computeWaitQuantile returns a quantile of waitLatencies in milliseconds, or 0 if no start has waited.
+func (m *measurement) computeWaitQuantile(quantile float64) float64 {
+	if len(m.waitLatencies) == 0 {
+		return 0
+	}
+	slices.Sort(m.waitLatencies)
+	return m.waitLatencies[int(quantile*float64(len(m.waitLatencies)-1))].Seconds() * 1000
 }
 
 // computeWorstStarvedPercent returns the highest starved share of any windowSeconds.
@@ -144,6 +156,7 @@ func (r *replay) scheduleMeasurement(header trace.Header, output io.Writer) {
 		r.isMeasuring, r.startedAt = true, r.cluster.Now()
 		for _, member := range r.hosts {
 			member.Disk.SyncLatency = r.syncLatency
+			r.startStalls(member)
 		}
 		r.cluster.Network.ResetTraffic()
 		r.cluster.Network.CPUShare, r.initialCounters = r.cpuShare, r.cluster.SumCounters()
@@ -219,8 +232,9 @@ func (r *replay) printReport(output io.Writer) {
 	for _, line := range r.burstReports {
 		fmt.Fprintln(output, line)
 	}
-	fmt.Fprintf(output, "starts: %v waited=%d refused=%d refused_despite_space=%d max_latency_ms=%.1f\n",
-		r.phaseStarts, counters["refill.requests_waited"], r.refusalCount, r.suspectRefusalCount, r.maxLatency.Seconds()*1000)
+	fmt.Fprintf(output, "starts: %v waited=%d refused=%d refused_despite_space=%d median_wait_ms=%.1f max_latency_ms=%.1f\n",
+		r.phaseStarts, counters["refill.requests_waited"], r.refusalCount, r.suspectRefusalCount,
+		r.computeWaitQuantile(0.5), r.computeWaitQuantile(1))
 	r.printFirstStarts(output)
 	traffic, grantCount := r.cluster.Network.Sent, counters["refill.grants_received"]
 	fmt.Fprintf(output, "grants: count=%d requests_per_grant=%.2f dials_per_grant=%.3f\n", grantCount,

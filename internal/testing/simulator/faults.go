@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"time"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/testing/simulator/disk"
 )
@@ -23,6 +25,13 @@ func (h *Host) Resume() {
 		h.Tracef("resume")
 		h.loop.Resume()
 		h.cluster.Network.UpdateLinks()
+	}
+}
+
+// Stall takes the processor from the daemon for duration, as a hypervisor does. Unlike Pause, it is no fault.
+func (h *Host) Stall(duration time.Duration) {
+	if h.IsRunning() {
+		h.loop.ChargeTime(duration)
 	}
 }
 
