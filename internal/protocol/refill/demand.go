@@ -16,15 +16,18 @@ const (
 	maxActiveReserve = 2
 	// maxWithheldCount is what one urgent order leaves to an idle donor.
 	maxWithheldCount = 4
-	// maxBurstWatermark is how far burstLeadTime can raise the low watermark.
-	maxBurstWatermark = 96
+	// burstLeadTime can raise the low watermark to maxBurstWatermark, and to maxBurstRatio times the site's mean.
+	maxBurstWatermark = 144
+	maxBurstRatio     = 2.5
 	burstLeadTime     = 400 * time.Millisecond
 	// While space is plentiful, the low watermark covers stallLeadTime of sustained
 	// demand, for a first grant from a slow disk.
 	stallLeadTime     = 6 * time.Second
 	maxStallWatermark = 3 * maxReserve
 	// urgentLeadTime is how long before exhaustion a host may take its peers' reserves.
-	urgentLeadTime = 50 * time.Millisecond
+	urgentLeadTime = 200 * time.Millisecond
+	// minOrderInterval is the least demand that an order covers beyond the low watermark, whatever the site's mean.
+	minOrderInterval = 50 * time.Millisecond
 	// slowGrantLeadCount is the number of consecutive slow grants that the low watermark covers.
 	slowGrantLeadCount = 8
 	// burstWindow and sustainedWindow are the time constants of two rate averages.
@@ -62,6 +65,11 @@ func (s *startRates) addSample(elapsed time.Duration, count uint64) {
 
 // predictCount returns the allocations to expect within horizon at the burst rate.
 func (s *startRates) predictCount(horizon time.Duration) int { return int(s.burst * horizon.Seconds()) }
+
+// predictUrgentCount returns the allocations to expect within urgentLeadTime, or within minOrderInterval after one batch of starts.
+func (s *startRates) predictUrgentCount() int {
+	return max(s.predictCount(minOrderInterval), min(s.predictCount(urgentLeadTime), s.countRecent()/2))
+}
 
 // countRecent returns about the number of allocations in the last sustainedWindow.
 func (s *startRates) countRecent() int { return int(s.sustained * sustainedWindow.Seconds()) }
@@ -168,15 +176,16 @@ func (d *demand) computeLowWatermark() int {
 	mean, rates := d.estimateMeanFree(), d.rates
 	// With under two free addresses per host, an idle host's reserve would only move them around.
 	reserve := min(max(mean/6, 1), mean/2, maxReserve)
-	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, mean*4/3)
+	// One batch of starts measures as a high rate, so only their count justifies more than the mean.
+	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, maxBurstRatio*mean, max(mean, float64(rates.countRecent())))
 	activeReserve := min(rates.sustained*sustainedWindow.Seconds(), maxActiveReserve, 4*mean)
 	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxStallWatermark, mean/2)
 	if rates.lastSecond*stallLeadTime.Seconds() > 2*maxStallWatermark {
 		// The reserve could not cover half of a stall, and would only use up the site's large CIDRs.
-		stallReserve = min(stallReserve, maxBurstWatermark)
+		stallReserve = min(stallReserve, maxStallWatermark/2)
 	}
 	// Serving a long queue measures as thousands of starts a second, just when the latency is highest.
-	roundTripReserve := max(rates.burst*(urgentLeadTime/2).Seconds(), min(rates.burst*2*d.budget.latency.Seconds(), 2*mean))
+	roundTripReserve := max(rates.burst*(minOrderInterval/2).Seconds(), min(rates.burst*2*d.budget.latency.Seconds(), 2*mean))
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	// A start normally takes a deferred address instead of waiting for a grant, so their replacements must come ahead of demand.
 	replacementReserve := min(float64(d.deferredCount), maxStallWatermark, mean)
@@ -203,7 +212,9 @@ func (d *demand) CountRetained() int {
 // countWithheld returns the part of freeCount that not even an urgent order can take, so that the
 // host's next starts do not wait. Repeated orders can still take all addresses of an idle host.
 func (d *demand) countWithheld(freeCount int) int {
-	return max(d.rates.predictCount(urgentLeadTime), min(freeCount/2, int(d.estimateMeanFree()/4), maxWithheldCount))
+	// A host that withheld more than its urgent watermark could starve one that bursts beside it.
+	burstCount := max(d.rates.predictCount(minOrderInterval), min(d.rates.predictUrgentCount(), d.computeLowWatermark()/2))
+	return max(burstCount, min(freeCount/2, int(d.estimateMeanFree()/4), maxWithheldCount))
 }
 
 // computeExtraCount returns how far above the low watermark an order aims. Few
@@ -214,8 +225,12 @@ func (d *demand) computeExtraCount() int {
 	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.ViewSpace().Size()/256), maxReserve))
 	// Past starts are highest when a burst ends, so they lift a host only to the mean.
 	recentCount := min(d.rates.countRecent(), mean-d.computeLowWatermark())
-	burstCount := min(max(d.rates.predictCount(burstLeadTime), recentCount), 2*mean)
-	return max(idleCount, burstCount, d.rates.predictCount(urgentLeadTime))
+	if d.rates.burst >= minFastBurstRate {
+		// The average lags the rate of a burst that has just begun.
+		recentCount = max(recentCount, maxBurstWatermark)
+	}
+	burstCount := min(max(d.rates.predictCount(burstLeadTime), recentCount), mean)
+	return max(idleCount, burstCount, d.rates.predictCount(minOrderInterval))
 }
 
 func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) shortage {
@@ -228,12 +243,12 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		}
 	}
 	lowWatermark, queuedCount := d.computeLowWatermark(), max(waiterCount, d.backlogCount)
-	counts, leadTime := d.host.ViewSpace().Counts(), urgentLeadTime
+	counts, urgentWatermark := d.host.ViewSpace().Counts(), d.rates.predictUrgentCount()
 	if counts.HasDeferral {
 		// The peers may have only deferred addresses too, which no other order gets.
-		leadTime = burstLeadTime
+		urgentWatermark = d.rates.predictCount(burstLeadTime)
 	}
-	urgentWatermark := min(d.rates.predictCount(leadTime), lowWatermark/2)
+	urgentWatermark = min(urgentWatermark, lowWatermark/2)
 	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
@@ -250,9 +265,9 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 	return shortage{
 		freeCount: freeCount, waiterCount: waiterCount, longestWait: longestWait,
 		missingCount: queuedCount + lowWatermark - freeCount, extraCount: d.computeExtraCount(),
-		extraRequiredCount: max(lowWatermark/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
+		extraRequiredCount: max(min(lowWatermark, int(d.estimateMeanFree()))/2, minExtraRequiredCount), minClass: selectMinClass(d.estimateMeanFree()),
 		isFastBurst: d.rates.burst >= minFastBurstRate, isReplacement: counts.Deferred+counts.Pinned > freeCount,
-		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(leadTime / 2),
+		urgentCount: urgentCount, extraUrgentCount: d.rates.predictCount(minOrderInterval / 2),
 	}
 }
 

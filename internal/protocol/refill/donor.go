@@ -22,7 +22,7 @@ type donor struct {
 	host               *transfer.Host
 	sender             *transfer.Sender
 	demand             *demand
-	handleReserveTaken func()
+	handleReserveTaken func(isLast bool)
 	// handleTransferEnd runs also if a stalled export is dropped, which changes no free count.
 	handleTransferEnd func()
 	// availableSince is since when every inventory has had available addresses, or env.DistantFuture.
@@ -178,7 +178,7 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 	d.host.Allocator.ExpirePins(offsets.CopyIntersection(space.Pinned))
 	if offsets.Count() > current.Spare[0] {
 		d.host.Counters.Increment("refill.reserves_given_up")
-		d.handleReserveTaken()
+		d.handleReserveTaken(offsets.Count() >= current.LastResortCount)
 	}
 	isExport := d.host.IsOwnDomain(received.Recipient.ID.Domain) && d.host.Owner.NeedsExport(received.Recipient)
 	if isExport {

@@ -40,10 +40,14 @@ func TestRebalancingContinuesWhileASixthOfTheSiteIsSilent(t *testing.T) {
 	}
 	cluster.RunFor(5 * time.Second)
 	initialCount := cluster.SumCounters()["refill.rebalancing_orders_sent"]
-	for _, host := range site {
-		if host.IsRunning() {
-			host.AllocateMany(min(35, refilltest.CountFree(host)))
+	// In one batch, the hosts' own orders would fetch the other site's addresses, and leave nothing to rebalance.
+	for range 35 {
+		for _, host := range site {
+			if host.IsRunning() {
+				host.AllocateMany(min(1, refilltest.CountFree(host)))
+			}
 		}
+		cluster.RunFor(500 * time.Millisecond)
 	}
 	cluster.RunFor(5 * time.Second)
 	for _, host := range cluster.Hosts[120:] {

@@ -30,7 +30,7 @@ type matching struct {
 	retriesUntil time.Duration
 }
 
-// matchOrder forwards parts of received until they cover its urgent count and either half of
+// matchOrder forwards parts of received until they cover its required count and either half of
 // its count or sufficientCount. It returns the rest, and the result that announces the exports.
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
 	current := &matching{
@@ -44,9 +44,11 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 	rest = requested
 	for index := range min(maxUrgentSourceCount, maxTotalPartCount-m.partCount) {
 		isMostlyMatched := requested.Count-rest.Count >= min(rest.Count, sufficientCount) && requested.MaxPartSize == 0
-		if rest.Count == 0 || (rest.UrgentCount == 0 && (isMostlyMatched || index >= maxPartCount)) {
+		if rest.Count == 0 || (rest.UrgentCount == 0 && ((isMostlyMatched && rest.RequiredCount == 0) || index >= maxPartCount)) {
 			break
 		}
+		// The rest of a required count does not justify an export.
+		rest.IsLocal = requested.IsLocal || (isMostlyMatched && rest.UrgentCount == 0)
 		selected, count, class := m.sources.selectSource(rest, m.excluded)
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 {
@@ -74,7 +76,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		m.forwardPart(selected, part)
 	}
-	rest.IsLastResort, rest.SparesPins = m.isLastResort, requested.SparesPins
+	rest.IsLastResort, rest.SparesPins, rest.IsLocal = m.isLastResort, requested.SparesPins, requested.IsLocal
 	return rest, exports
 }
 

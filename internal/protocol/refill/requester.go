@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxLocalOrderCount limits the orders that wait for a grant while demand is urgent, and maxOrderCount all orders.
-	maxLocalOrderCount = 2
+	// maxLocalOrderCount limits the orders that wait for a grant, and maxOrderCount all orders.
+	maxLocalOrderCount = 4
 	maxOrderCount      = 6
 	// spreadCount is the number of donors that share an order while some are silent.
 	spreadCount = 4
@@ -28,6 +28,8 @@ const (
 	maxAttemptCount = 3
 	// reserveRetryDelay keeps a host that has given up its reserve from taking it back.
 	reserveRetryDelay = 10 * time.Second
+	// emptyRetryDelay replaces it on a host without any address. By then the excess of a burst is spare.
+	emptyRetryDelay = time.Second
 	// lastResortDelay is how long a request waits before it accepts a pinned address, or one that its owner
 	// withholds. By then a search has asked every host for another. While an export is on its way,
 	// maxLastResortDelay leaves only the time for one grant inside the site.
@@ -85,6 +87,8 @@ type requester struct {
 	// retryAt delays the orders that are not urgent, and urgentRetryAt the urgent ones to refusedBy.
 	retryAt, urgentRetryAt time.Duration
 	refusedBy              hostid.Node
+	// retryCreatedCount is the demand.createdCount that ends the delay until retryAt early.
+	retryCreatedCount uint64
 	// isLastResort means that a request has waited long enough to take a pinned address.
 	isLastResort bool
 	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since, or may.
@@ -94,6 +98,8 @@ type requester struct {
 	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
 	needsEvent    bool
 	lastFreeCount int
+	// lastCreatedCount is the demand.createdCount of the last run.
+	lastCreatedCount uint64
 }
 
 func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans []block.Span) *requester {
@@ -114,8 +120,20 @@ func (r *requester) awaitsExport() bool {
 // resumeOrders follows an event that may have made space available.
 func (r *requester) resumeOrders() { r.needsEvent = false }
 
-func (r *requester) postponeReserve() {
-	r.retryAt, r.needsEvent = r.host.Now()+r.host.AddJitter(reserveRetryDelay), false
+// postponeReserve follows a grant of reserved addresses. isLast means that the host's next start would wait.
+func (r *requester) postponeReserve(isLast bool) {
+	delay := reserveRetryDelay
+	if isLast {
+		// The addresses that it has released are gone, so they need no margin.
+		delay, r.demand.recentReleaseCount = emptyRetryDelay, 0
+	}
+	r.retryAt, r.needsEvent = 0, false
+	r.delayOrders(r.host.AddJitter(delay))
+}
+
+// delayOrders delays the orders that are not urgent, but only until the host's starts have used a quarter of its free addresses.
+func (r *requester) delayOrders(delay time.Duration) {
+	r.retryAt, r.retryCreatedCount = max(r.retryAt, r.host.Now()+delay), r.lastCreatedCount+uint64(r.lastFreeCount/4)+1
 }
 
 // requestSpace sends the orders that need requires, if any. It returns the loop
@@ -127,6 +145,9 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	if need.freeCount != r.lastFreeCount {
 		r.lastFreeCount = need.freeCount
 		r.resumeOrders()
+	}
+	if r.lastCreatedCount = r.demand.createdCount; r.lastCreatedCount >= r.retryCreatedCount {
+		r.retryAt = 0
 	}
 	r.expireOrders(timerDelay)
 	r.orders = slices.DeleteFunc(r.orders, r.isLostOrSettled)
@@ -201,8 +222,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 			localOrderCount++
 		}
 	}
-	canAwaitPendingOrder := urgentCount <= 0 && localOrderCount > 0
-	if orderCount >= maxOrderCount || canAwaitPendingOrder {
+	if orderCount >= maxOrderCount {
 		return sized, localOrderCount
 	}
 	if urgentCount > 0 {
@@ -257,13 +277,17 @@ func (r *requester) isLostOrSettled(sent *sentOrder) bool {
 	return sent.state == hasEnded && (sent.unsettledCount == 0 || isOvertaken || r.host.Now() >= sent.sentAt+RequestTimeout)
 }
 
-// selectMatchmaker changes the matchmaker after each failure. While none answers, the host is its own.
+// selectMatchmaker prefers the one with fewer pending orders, and changes it after each failure.
+// While none answers, the host is its own.
 func (r *requester) selectMatchmaker() hostid.Node {
 	healthy := r.topology.matchmakerLinks.listHealthy()
 	if len(healthy) == 0 || len(r.spans) > 0 {
 		return r.topology.self
 	}
 	selected := healthy[0]
+	if len(healthy) > 1 && r.countPending(healthy[1]) < r.countPending(selected) {
+		selected = healthy[1]
+	}
 	if r.hasSilentDonors {
 		selected = healthy[r.failureCount%len(healthy)]
 	}
@@ -271,6 +295,16 @@ func (r *requester) selectMatchmaker() hostid.Node {
 		return r.topology.self
 	}
 	return selected
+}
+
+// countPending returns the number of orders to matchmaker that await a grant.
+func (r *requester) countPending(matchmaker hostid.Node) (count int) {
+	for _, sent := range r.orders {
+		if sent.matchmaker == matchmaker && sent.awaitsGrant() {
+			count++
+		}
+	}
+	return count
 }
 
 // sendDueOrder returns the loop time at which it must run again.
@@ -459,13 +493,13 @@ func (r *requester) delayRetry(refused *sentOrder, isExhausted bool) {
 	now := r.host.Now()
 	r.refusedBy = refused.matchmaker
 	delay := r.host.AddJitter(refusalBackoff.ComputeDelay(r.failureCount-1) - refusalBackoff.Initial)
-	r.retryAt = max(r.retryAt, now+4*delay)
+	r.delayOrders(4 * delay)
 	switch {
 	case r.isLastResort && !refused.isLastResort:
 		// A last resort can take addresses that the refused order could not.
 	case isExhausted && refused.isUrgent:
 		r.urgentRetryAt = now + orderQueueTimeout*3/4
-	default:
+	case refused.isUrgent:
 		r.urgentRetryAt = max(r.urgentRetryAt, now+min(delay, orderQueueTimeout/8))
 	}
 	if isExhausted {
@@ -474,5 +508,6 @@ func (r *requester) delayRetry(refused *sentOrder, isExhausted bool) {
 }
 
 func (r *requester) awaitEvent() {
-	r.retryAt, r.needsEvent = max(r.retryAt, r.host.Now()+r.host.AddJitter(idleRetryDelay)), true
+	r.delayOrders(r.host.AddJitter(idleRetryDelay))
+	r.needsEvent = true
 }
