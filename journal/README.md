@@ -47,6 +47,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Refill with 5 to 13 free addresses per host](few-free-addresses.md)
 - [Bursts that meet paused hosts](paused-donors.md)
 - [Shares of spokes, late claims and the cost of sums](spoke-shares-and-late-claims.md)
+- [A move without a dial](datagrams.md)
+- [The two syncs of a promise](sync-of-a-promise.md)
 - [Named pools](pools.md)
 - [Changing the address plan at run time](address-plan.md)
 

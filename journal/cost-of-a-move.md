@@ -68,7 +68,7 @@ With round trips of 3 ms and syncs of 0.6 ms, the floor is therefore 10.2 ms ins
 
 ## Remaining steps
 
-They are ranked by the starved starts of `zones` that each concerns. None has been tried, except the last.
+They are ranked by the starved starts of `zones` that each concerns. None had been tried then, except the last. [Datagrams](datagrams.md) have since replaced the first and the third, and the relay now keeps its count.
 
 | Step | Starts | Cost or doubt |
 |---|---|---|
