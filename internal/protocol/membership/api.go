@@ -28,6 +28,16 @@ func (m *Membership) IsEligible() bool { return m.identity.isEligible() }
 // SetJoinCondition postpones the first admission while mayJoin is false. It must precede Start.
 func (m *Membership) SetJoinCondition(mayJoin func() bool) { m.identity.mayJoin = mayJoin }
 
+// FindJoiningDomain returns the domain in which a host with a partial replica asks for its admission, or 0.
+func (m *Membership) FindJoiningDomain() hostid.Domain {
+	if m.replica.IsPartial() && m.identity.needsAdmission() {
+		if newest := m.identity.findOwnDomain(); newest != nil {
+			return newest.Domain
+		}
+	}
+	return 0
+}
+
 // LimitVoters lowers the number of a domain's voters, unless count is zero. It must precede Start.
 func (m *Membership) LimitVoters(count int) { m.maxVoterCount = count }
 

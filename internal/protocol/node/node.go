@@ -173,6 +173,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		}
 		config.SyncLog(sequence, done)
 	}
+	host.FindJoiningDomain = n.Membership.FindJoiningDomain
 	host.StartBarrierSync = func() { n.awaitOutput(func(error) {}) } // The store reports its failure itself.
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)

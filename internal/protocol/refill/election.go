@@ -73,6 +73,10 @@ type roster struct {
 // updateRoles reports whether the member tables or the host's domain have changed.
 func (e *election) updateRoles() bool {
 	domain, hasHierarchy := e.host.Member.Self().Domain, e.host.State.Supports(replica.FeatureMatchmakerHierarchy)
+	if domain == 0 && e.host.FindJoiningDomain != nil {
+		// The dials of the matchmakers then overlap the admission.
+		domain = e.host.FindJoiningDomain()
+	}
 	if e.base != nil && e.poolSize != e.host.ViewSpace().Size() {
 		e.poolSize, e.rosters = e.host.ViewSpace().Size(), nil
 	}

@@ -170,6 +170,8 @@ func (p *puller) handleSummary(l *peerLink, body *Summary) error {
 	isBehind := body.Flags&^p.State.Flags() != 0 || (l == p.tree.parent && !p.State.History().Includes(body.Head))
 	// Outside the gossip, only a causal message needs the peer's ring.
 	isLazy := (body.IsLazy || !l.Purpose.IsGossip()) && !isBehind && (l.nextPull == nil || l.nextPull.isLazy)
+	// A partial peer describes each page that it fetches, and sends a summary once it has all.
+	isLazy = isLazy || (l.IsPeerPartial && l.hasReportedConnected && l != p.tree.parent && (l.nextPull == nil || l.nextPull.isLazy))
 	next := p.requestPull(l)
 	next.isLazy, next.describedAt, next.head, next.peerEnd = isLazy, p.Environment.Now(), body.Head, body.End
 	next.isWhole, next.flags, next.digest, next.isDigestUnknown = body.Cluster != 0 && p.isWholeSource(l), body.Flags, body.Digest, false

@@ -52,6 +52,8 @@ type Host struct {
 	Member    ownership.Membership
 	Owner     *ownership.Ownership
 	Allocator *allocator.Allocator
+	// FindJoiningDomain, if not nil, returns the domain whose admission a host with a partial replica awaits, or 0.
+	FindJoiningDomain func() hostid.Domain
 	// Pool selects the addresses of ViewSpace.
 	Pool string
 	// AwaitSync calls done on the event loop at the end of the running sync of the log, or else of a new one.
