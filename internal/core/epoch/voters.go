@@ -202,6 +202,11 @@ func (v Voters) ListNodes() []hostid.Node {
 	return nodes
 }
 
+// SelectRelayIndex returns which of voterCount voters gets the first request of sender, so that the senders spread over all.
+func SelectRelayIndex(sender hostid.Node, voterCount int) int {
+	return int(uint64(sender) % uint64(voterCount))
+}
+
 // ListRecentVoters returns, sorted, the nodes that a poll of any of epochs needs.
 func ListRecentVoters(epochs ...*Epoch) (nodes []hostid.Node) {
 	for _, newest := range epochs {

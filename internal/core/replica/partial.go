@@ -2,9 +2,6 @@ package replica
 
 import "errors"
 
-// FeatureEarlyAdmission admits a new host while its replica is partial. An older daemon would take that host for a witness.
-const FeatureEarlyAdmission = Feature(Version6)
-
 // IsPartial reports whether the host has begun its admission with only its own site's member tables, and has not
 // included a whole replica since. Every record of a partial replica is valid, but the absence of one proves nothing.
 func (r *Replica) IsPartial() bool { return r.isPartial }

@@ -193,6 +193,11 @@ func (r *Replica) reportMerge(result ring.MergeResult, source env.LinkID) {
 // StoreEpoch stores a decided epoch, unless the replica has one at least as new.
 // One log entry holds both the epoch and its records.
 func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
+	return r.StoreDecodedEpoch(next, nil, source)
+}
+
+// StoreDecodedEpoch is StoreEpoch that logs encoded, from which next was decoded, unless that is nil.
+func (r *Replica) StoreDecodedEpoch(next *epoch.Epoch, encoded []byte, source env.LinkID) error {
 	if r.genesis == nil {
 		return ErrNoGenesis
 	}
@@ -210,7 +215,7 @@ func (r *Replica) StoreEpoch(next *epoch.Epoch, source env.LinkID) error {
 	if previous != nil && previous.Number+1 == next.Number {
 		change.Delta = previous.ComputeDelta(next)
 	}
-	return r.commitEpoch(change)
+	return r.commitEpoch(change, encoded)
 }
 
 // StoreDelta is StoreEpoch for the epoch that delta produces.
@@ -226,7 +231,7 @@ func (r *Replica) StoreDelta(delta *epoch.Delta, source env.LinkID) error {
 	if err != nil {
 		return err
 	}
-	return r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta})
+	return r.commitEpoch(Change{Source: source, Epoch: next, Previous: previous, Delta: delta}, nil)
 }
 
 // getOffsetLimit returns the number of offsets that the records in an epoch of domain
@@ -238,16 +243,19 @@ func (r *Replica) getOffsetLimit(domain hostid.Domain) uint32 {
 	return r.plan.Size()
 }
 
-func (r *Replica) commitEpoch(change Change) error {
+func (r *Replica) commitEpoch(change Change, encodedEpoch []byte) error {
 	// The plan of a closed domain counts only if its sender still has it, and so in the link's preamble.
 	if !r.IsClosed(change.Epoch.Domain) {
 		if err := r.StorePlan(change.Epoch.Plan, change.Source); err != nil {
 			return err
 		}
 	}
-	if change.Delta != nil {
+	switch {
+	case change.Delta != nil:
 		r.log.Append(entryDelta, codec.Encode(change.Delta))
-	} else {
+	case encodedEpoch != nil:
+		r.log.Append(entryEpoch, encodedEpoch)
+	default:
 		r.log.Append(entryEpoch, codec.Encode(change.Epoch))
 	}
 	if change.Source == Local {

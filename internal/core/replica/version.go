@@ -60,6 +60,8 @@ const (
 	FeaturePresenceChecks = Feature(Version6)
 	// FeatureMachineArchive lets the voters of the hubs log every former machine ID.
 	FeatureMachineArchive = Feature(Version6)
+	// FeatureEarlyAdmission admits a new host while its replica is partial. An older daemon would take that host for a witness.
+	FeatureEarlyAdmission = Feature(Version6)
 	// FeaturePinnedRecords marks pinned addresses in the ring, so that their pins follow every transfer and takeover.
 	FeaturePinnedRecords = Feature(Version6)
 	// FeatureReversedRanges records whether a pending or draining range of a pool has ever been active.

@@ -21,7 +21,7 @@ func (p *process) selectVoter(newest *epoch.Epoch, attemptIndex int) hostid.Node
 	}
 	first := slices.Index(candidates, p.self.Node)
 	if first < 0 {
-		first = int(uint64(p.self.Node) % uint64(len(candidates)))
+		first = epoch.SelectRelayIndex(p.self.Node, len(candidates))
 	}
 	return candidates[(first+attemptIndex)%len(candidates)]
 }

@@ -120,7 +120,9 @@ func (e *epochExchange) applyEpochUpdate(source *peerLink, update EpochUpdate) e
 	if update.IsDelta {
 		err = link.DecodeAndHandle(source, update.Body, func(l *peerLink, delta *epoch.Delta) error { return e.State.StoreDelta(delta, l.ID) })
 	} else {
-		err = link.DecodeAndHandle(source, update.Body, func(l *peerLink, next *epoch.Epoch) error { return e.State.StoreEpoch(next, l.ID) })
+		err = link.DecodeAndHandle(source, update.Body, func(l *peerLink, next *epoch.Epoch) error {
+			return e.State.StoreDecodedEpoch(next, update.Body, l.ID)
+		})
 	}
 	if err == nil && !e.HasEpoch(update.Domain, update.Number) {
 		return fmt.Errorf("the update for epoch %d of domain %s holds another epoch", update.Number, update.Domain)

@@ -52,6 +52,8 @@ type SeedPolicy interface {
 	SelectSpokeRedirect(peer messaging.Peer) string
 	// SelectSiteRedirect returns the member that supplies the state of peer instead of this host, or nil.
 	SelectSiteRedirect(peer messaging.Peer) *epoch.Member
+	// FindFirstVoter returns the voter that peer will ask for its admission to the domain of supplier, or nil.
+	FindFirstVoter(peer messaging.Peer, supplier *epoch.Member) *epoch.Member
 }
 
 // Handshaker exchanges hellos, and decides whether a link is established.
@@ -114,7 +116,7 @@ func (h *Handshaker) HandleHello(l *Link, remote *Hello) error {
 func (h *Handshaker) ListRefused() []hostid.Node { return h.refused.ListKeys() }
 
 func (h *Hello) checkFields() error {
-	fieldBytes := max(len(h.Peer.Name), len(h.Peer.Site), len(h.Peer.Endpoint), len(h.Peer.MachineID), len(h.Redirect))
+	fieldBytes := max(len(h.Peer.Name), len(h.Peer.Site), len(h.Peer.Endpoint), len(h.Peer.MachineID), len(h.Redirect), len(h.VoterEndpoint))
 	switch {
 	case h.Peer.Node == 0:
 		return errors.New("the hello has no node ID")
@@ -140,6 +142,9 @@ func (h *Handshaker) acceptLink(l *Link, request *Hello) error {
 	reply := h.buildHello()
 	if member := h.selectSiteRedirect(request); member != nil {
 		reply.IsFull, reply.Redirect, reply.RedirectNode = true, member.Endpoint, member.ID.Node
+		if voter := h.seeds.FindFirstVoter(request.Peer, member); voter != nil {
+			reply.VoterEndpoint, reply.VoterNode = voter.Endpoint, voter.ID.Node
+		}
 	} else {
 		reply.IsFull, reply.Redirect = h.checkCapacity(l, request)
 	}

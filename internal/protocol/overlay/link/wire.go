@@ -90,6 +90,9 @@ type Hello struct {
 	// AcceptsSiteRedirect lets a seed redirect the dialer to a member of the dialer's site. RedirectNode is then that member.
 	AcceptsSiteRedirect bool        `cbor:"26,keyasint,omitempty"`
 	RedirectNode        hostid.Node `cbor:"27,keyasint,omitempty"`
+	// VoterNode, at VoterEndpoint, is the voter that a redirected dialer will ask for its admission.
+	VoterNode     hostid.Node `cbor:"30,keyasint,omitempty"`
+	VoterEndpoint string      `cbor:"31,keyasint,omitempty"`
 
 	// MemberCount tells a host without a cluster how long the member tables may take.
 	MemberCount uint16 `cbor:"25,keyasint,omitempty"`

@@ -244,6 +244,7 @@ func (s *seedLinks) dialSeed(seedEndpoint string, reason link.Purpose, path *see
 			if errors.Is(err, link.ErrPeerFull) && reply.Redirect != "" && redirectCount < maxRedirectCount {
 				s.CountEvent("overlay.redirects")
 				dialEndpoint(reply.Redirect, reply.RedirectNode, redirectCount+1)
+				s.dialFirstVoter(reply)
 				return
 			}
 			if err != nil && redirectCount > 0 {
