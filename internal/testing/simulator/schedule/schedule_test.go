@@ -19,7 +19,7 @@ var rarePaths = []string{
 	"membership.poll_answered_without_ring", "membership.round_for_hook_answer", "membership.stalled_domain_left", "membership.stalled_domain_polled",
 	"membership.stale_state_proved", "membership.takeover_decided",
 	"overlay.deltas_without_base", "overlay.endpoints_reassigned", "overlay.links_timed_out", "overlay.pulls_stalled",
-	"overlay.pushes_before_genesis", "overlay.redirects",
+	"overlay.pushes_before_genesis", "overlay.redirects", "overlay.site_tables_first",
 	"command.refused_no_quorum", "command.refused_plan_unconfirmed", "command.refused_upgrade_unconfirmed",
 	"ownership.writes_split_by_generation_cap",
 	"refill.rebalancing_orders_sent", "ownership.exports_to_suspended_hosts", "claims.redirected", "refill.drains_failed",
