@@ -14,7 +14,7 @@
 
 **Cost.** Up to 8 dials per timed-out order, at most every 100 ms. With 113 hosts, `mass-failure` and `herd-1s-split` starved and refused the same numbers of starts on six seeds each. No message changed.
 
-## `TestIdleRingShrinksAndComesToRest`: sites return too little, open
+## `TestIdleRingShrinksAndComesToRest`: sites return too little, partly open
 
 On 141 seeds the ring ended with 17.6 ranges (deviation 3.6, at most 29) and 32.4 CIDRs (deviation 5.4, at most 49). The limits of 24 and 40 lay inside that spread, and 13 seeds exceeded one. The remaining ranges are over half of their owner's free space, or border only on other sites and exceed what the site may export.
 
@@ -23,6 +23,21 @@ Applying the limits to the mean of 10 seeds made the test pass, but weaker. The 
 **Since then.** With the changes of [few-free-addresses.md](../few-free-addresses.md), none of 200 seeds exceeded a limit, so the test asserts both for each of its 10 seeds. Which change did that was not traced, and the rules that leave such ranges are the same.
 
 **Failed attempt.** With returns down to 80% of a site's target share instead of 90%, all of 300 seeds met both limits. But an idle fleet could then move space without end ([N426](n426-endless-returns.md)), so that was undone.
+
+**Fix for sites of several hosts.** A change of timing made a seed exceed both limits again. Ranges of 64 or 128 addresses stayed, because the site's surplus was divided evenly, and each host's share was about 50. A host now returns a range of up to four shares, if the site's whole surplus covers it. It does so with the probability that keeps its mean export at one share, and otherwise draws again in the next round.
+
+| Variant | Seeds | Ranges: median, most | CIDRs: median, most |
+|---|---|---|---|
+| Before | 36 | 14, 23 | 27, 40 |
+| Returns down to 85%, and the balancer ends 3 s after its last order | 36 | 14, 18 | 25, 30 |
+| The same with 80% | 36 | 11, 14 | 23, 29 |
+| **Larger ranges at random** | 36 | 10, 12 | 25, 34 |
+
+On 136 seeds the chosen variant ended with at most 14 ranges and 36 CIDRs. The lower percentages were rejected because 80 random loads did not reproduce N426 even with its cause restored, so no test could show that they are safe.
+
+**Cost.** Such a range waits up to four rounds on average. Hosts that draw together can take their site below 90%, where it returns no more. After 80 random loads, every fleet came to rest as soon as before.
+
+**Tests.** `TestHostReturnsARangeAboveItsShareOfTheSitesSurplus` fails without the fix. A range above the whole site's surplus, or above four shares, still stays: `TestIdleRingShrinksAfterSitesHaveSwappedLargeRanges` is the expected failure.
 
 ## `TestBurstIsRefilledBeforeAnyStartWaits`: orders were too large, fixed
 

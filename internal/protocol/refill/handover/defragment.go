@@ -22,6 +22,9 @@ const (
 	maxBatchSize = 32
 	// A host that owns at most maxTidyCIDRCount CIDRs returns only whole ranges.
 	maxTidyCIDRCount = 4
+	// maxExportShareCount limits a fragment for another site, in hosts' shares of the site's surplus.
+	// It is also the mean number of rounds that such a fragment waits.
+	maxExportShareCount = 4
 	// recentReturnCount covers the rounds of a cycle in which two hosts exchange fragments.
 	recentReturnCount = 4 * maxBatchSize
 )
@@ -177,16 +180,14 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 				continue
 			}
 			recipient, found := findRecipient(span)
-			isExport := !d.host.IsOwnDomain(recipient.Domain)
-			canExport := span.Count() <= exportableCount && d.sender.CanExport()
-			if !found || !d.mayReturn(fragment{span, recipient}) || !d.policy.IsReachable(recipient.Domain) || (isExport && !canExport) {
+			if !found || !d.mayReturn(fragment{span, recipient}) || !d.policy.IsReachable(recipient.Domain) {
+				continue
+			}
+			if !d.host.IsOwnDomain(recipient.Domain) && !d.drawExport(span.Count(), &exportableCount) {
 				continue
 			}
 			fragments, spareCount = append(fragments, fragment{span, recipient}), spareCount-span.Count()
 			space.Owned.RemoveSpan(span)
-			if isExport {
-				exportableCount -= span.Count()
-			}
 		}
 	}
 	ranges := slices.Collect(space.Owned.Spans())
@@ -196,6 +197,22 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 		selectFrom(cidrs, d.findSiblingOwner)
 	}
 	return fragments
+}
+
+// drawExport reports whether this round may export count addresses, and subtracts them from exportableCount, the host's
+// share. A larger count within the site's surplus goes with the probability at which the mean export equals that share.
+func (d *Defragmenter) drawExport(count int, exportableCount *int) bool {
+	share := *exportableCount
+	if !d.sender.CanExport() || count > share*maxExportShareCount ||
+		(count > share && count > share*len(d.host.ListActiveNodes(d.host.Member.Self().Domain))) {
+		return false
+	}
+	*exportableCount = max(0, share-count)
+	if count > share && d.host.Random.IntN(count) >= share {
+		d.ScheduleRound()
+		return false
+	}
+	return true
 }
 
 // mayReturn allows the same pastReturn once, or twice to a lower node. Of two neighbors whose

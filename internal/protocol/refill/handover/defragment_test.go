@@ -12,13 +12,16 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// requireReturnsEnd gives recipient count addresses from index firstIndex of the range of owner.
-func requireReturnsEnd(t *testing.T, cluster *simulator.Cluster, owner, recipient *simulator.Host, firstIndex, count block.Offset) {
+// transferRange gives recipient count addresses from index firstIndex of the range of owner.
+func transferRange(t *testing.T, owner, recipient *simulator.Host, firstIndex, count block.Offset) {
 	first := owner.Node.Allocator.CopySpace().Owned.Minimum() + firstIndex
 	described, _ := recipient.Node.Ownership.DescribeSelf()
 	owner.RunOnLoop("transfer", func() {
 		require.EqualValues(t, count, owner.Node.Ownership.Transfer([]block.Span{block.NewSpan(first, first+count)}, described, func(ring.Records) {}))
 	})
+}
+
+func requireReturnsEnd(t *testing.T, cluster *simulator.Cluster) {
 	cluster.RunFor(2 * time.Minute)
 	returnCount := cluster.SumCounters()["refill.fragments_returned"]
 	require.GreaterOrEqual(t, returnCount, uint64(2))
@@ -34,7 +37,8 @@ func TestCrossingReturnsEnd(t *testing.T) {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/24"}, 1, 1)
 		cluster.RunFor(refilltest.SettleTime)
 		cluster.SetRoundTrip("b", 600*time.Millisecond, "a")
-		requireReturnsEnd(t, cluster, sites[0][0], sites[1][0], 19, 1)
+		transferRange(t, sites[0][0], sites[1][0], 19, 1)
+		requireReturnsEnd(t, cluster)
 	}
 }
 
@@ -48,6 +52,20 @@ func TestTruncatedReturnsEnd(t *testing.T) {
 		require.Equal(t, 8, slow.AllocateMany(4)+other.AllocateMany(4))
 		cluster.RunFor(refilltest.SettleTime)
 		slow.Disk.SyncLatency = simulator.MaxSyncLatency
-		requireReturnsEnd(t, cluster, other, slow, 8, 2)
+		transferRange(t, other, slow, 8, 2)
+		requireReturnsEnd(t, cluster)
+	}
+}
+
+// Each site may give away a tenth of its 1,024 addresses. A /26 is within that, but exceeds a host's half of it.
+func TestHostReturnsARangeAboveItsShareOfTheSitesSurplus(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/21"}, 2, 2)
+		cluster.RunFor(refilltest.SettleTime)
+		transferRange(t, sites[0][0], sites[1][0], 128, 64)
+		transferRange(t, sites[1][0], sites[0][0], 128, 64)
+		refilltest.RequireQuiescence(t, cluster)
+		require.Equal(t, len(cluster.Hosts), cluster.Hosts[0].Node.Replica.Ring().CountRanges(), "seed %d", seed)
 	}
 }
