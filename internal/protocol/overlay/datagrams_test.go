@@ -83,7 +83,7 @@ func TestMessageOnBothPathsIsDeliveredOnce(t *testing.T) {
 	f := startDatagramFleet(t, replica.MaxVersion)
 	target := f.local[0]
 	f.pauseHosts(target)
-	f.scheduler.AfterFunc(100*time.Millisecond, f.healFaults)
+	f.origin.loop.AfterFunc(100*time.Millisecond, f.healFaults)
 	delays, traffic := f.sendMessage(target, messaging.KindWriteAcknowledgement)
 	require.Len(t, delays, 1)
 	require.Equal(t, uint64(1), traffic.Handshakes)
@@ -190,4 +190,18 @@ func TestNoDatagramPrecedesItsClusterVersion(t *testing.T) {
 	delays, _ := f.sendMessage(f.local[0], messaging.KindClaimRequest)
 	require.InDelta(t, 5*siteDelay, delays[0], float64(siteDelay))
 	require.Zero(t, f.counters["overlay.datagrams_sent"])
+}
+
+func TestBusyMachineAwaitsALateAcknowledgementInsteadOfDialing(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	f.origin.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return true }})
+	f.pauseHosts(f.local[0])
+	f.origin.loop.AfterFunc(100*time.Millisecond, f.healFaults)
+	delays, traffic := f.sendMessage(f.local[0], messaging.KindClaimRequest)
+	require.Len(t, delays, 1)
+	require.Zero(t, traffic.Dials)
+
+	f.network.DatagramLossShare = 1
+	delays, _ = f.sendMessage(f.local[1], messaging.KindClaimRequest)
+	require.Len(t, delays, 1)
 }

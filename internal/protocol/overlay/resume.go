@@ -33,7 +33,10 @@ type LoadChecks struct {
 }
 
 // SetLoadChecks must precede Start.
-func (o *Overlay) SetLoadChecks(checks LoadChecks) { o.loadChecks = checks }
+func (o *Overlay) SetLoadChecks(checks LoadChecks) {
+	o.loadChecks = checks
+	o.router.SetBusyCheck(checks.IsMachineBusy)
+}
 
 // continueResume runs every resumeCheckInterval until the host is no longer resuming.
 // A late run means that the processors are busy with what else was paused.

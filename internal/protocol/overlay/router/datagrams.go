@@ -29,6 +29,8 @@ type datagramRouter struct {
 	// blockedSites holds the sites in which a dial has been accepted before an acknowledgement, since their last one.
 	// Their dials are not postponed, so a closed UDP port delays only the first.
 	blockedSites map[string]bool
+	// isMachineBusy may be nil.
+	isMachineBusy func() bool
 }
 
 type sentDatagram struct {
@@ -67,9 +69,22 @@ func (d *datagramRouter) sendUnicast(m *link.Message) bool {
 	if hasPath := adjacent != nil || d.followRoute(nil, new(*m)) != nil; hasPath || d.blockedSites[sent.site] {
 		d.sendOverLink(m)
 	} else {
-		sent.dialTimer = d.Environment.AfterFunc(DatagramDialDelay, func() { d.sendOverLink(m) })
+		sent.dialTimer = d.Environment.AfterFunc(DatagramDialDelay, func() { d.handleDialTimeout(m, sent) })
 	}
 	return true
+}
+
+// SetBusyCheck sets a function that reports whether the machine's processors are saturated.
+func (r *Router) SetBusyCheck(isMachineBusy func() bool) { r.datagrams.isMachineBusy = isMachineBusy }
+
+// handleDialTimeout waits longer on a saturated machine. The acknowledgement is then probably waiting
+// for a processor, while the kernel would accept a dial at once, and its handshake would add to the load.
+func (d *datagramRouter) handleDialTimeout(m *link.Message, sent *sentDatagram) {
+	if d.isMachineBusy == nil || !d.isMachineBusy() {
+		d.sendOverLink(m)
+		return
+	}
+	sent.dialTimer = d.Environment.AfterFunc(link.HedgeDelay, func() { d.sendOverLink(m) })
 }
 
 // hasEndpoint reports whether node is a member that its peers dial at endpoint. A reply to any other host needs the sender's link.
