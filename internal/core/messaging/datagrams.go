@@ -4,7 +4,7 @@ package messaging
 // A start waits for each of these kinds, and none needs its sender's ring.
 func (k Kind) MayUseDatagram() bool {
 	switch k {
-	case KindClaimRequest, KindClaimReply, KindGrant, KindWriteRequest, KindWriteAcknowledgement:
+	case KindOrder, KindOrderResult, KindClaimRequest, KindClaimReply, KindGrant, KindWriteRequest, KindWriteAcknowledgement:
 		return true
 	default:
 		return false

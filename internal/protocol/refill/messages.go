@@ -204,6 +204,8 @@ func (m *market) handleOrder(received order, reply func(result)) error {
 		m.matchmaker.handleOrder(received, m.exchange.selectGroupPublisher().attachInventory(reply))
 	case received.Scope == scopeSite:
 		m.matchmaker.handleOrder(received, m.exchange.site.attachInventory(reply))
+	case received.Count == 0 && !m.canAnswerProbe():
+		// The sender's matchmakerProbe selects another matchmaker.
 	case !m.host.Network.IsResuming():
 		// A resuming host has outdated tables and a busy machine. The timeout leads to another matchmaker.
 		m.matchmaker.handleOrder(received, reply)

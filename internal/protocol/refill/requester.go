@@ -65,6 +65,8 @@ type sentOrder struct {
 	isLastResort, sparesPins                bool
 	// isQueued means that the matchmaker had no source, and sends a result if it finds one.
 	isQueued bool
+	// isToResponder means that the matchmakerProbe has selected the matchmaker.
+	isToResponder bool
 }
 
 // requester orders what the host lacks, and orders again after a timeout.
@@ -73,6 +75,7 @@ type requester struct {
 	// local is the matchmaker on this host.
 	local  *matchmaker
 	budget *retryBudget
+	probe  matchmakerProbe
 	// spans, if not empty, hold the addresses that the requester accepts.
 	spans []block.Span
 
@@ -103,7 +106,7 @@ type requester struct {
 }
 
 func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans []block.Span) *requester {
-	return &requester{market: owner, local: local, budget: budget, spans: spans, exhaustedAt: env.DistantPast}
+	return &requester{market: owner, local: local, budget: budget, probe: matchmakerProbe{market: owner}, spans: spans, exhaustedAt: env.DistantPast}
 }
 
 // hasNoSource reports whether a recent last resort has found no address on any reachable host, and no earlier order has.
@@ -149,11 +152,18 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 	if r.lastCreatedCount = r.demand.createdCount; r.lastCreatedCount >= r.retryCreatedCount {
 		r.retryAt = 0
 	}
+	if r.probe.detectPause() {
+		// A timer can precede the report of the pause, and send an order over a link that the peer has closed.
+		r.orders = nil
+	}
 	r.expireOrders(timerDelay)
 	r.orders = slices.DeleteFunc(r.orders, r.isLostOrSettled)
 	nextAt := r.updateLastResort(need)
 	if need.missingCount > 0 {
-		nextAt = min(nextAt, r.sendDueOrder(need))
+		mustWait, probeAt := r.probe.sendProbes(need.urgentCount > 0 && len(r.spans) == 0)
+		if nextAt = min(nextAt, probeAt); !mustWait {
+			nextAt = min(nextAt, r.sendDueOrder(need))
+		}
 	}
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
@@ -198,7 +208,7 @@ func (r *requester) computeExpiry(pending *sentOrder) time.Duration {
 		return env.DistantFuture
 	}
 	timeout := max(min(retryRoundTripCount*pending.roundTrip, exportTimeout), r.budget.computeTimeout(!pending.awaitsGrant()))
-	return pending.sentAt + max(timeout, r.pool.computeMinTimeout()) + pending.extension
+	return pending.sentAt + max(timeout, r.pool.computeMinTimeout(), r.probe.computeMinTimeout(pending)) + pending.extension
 }
 
 // sizeOrder returns the order for what the pending orders do not cover,
@@ -251,7 +261,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 // mayRepeatInSite reports whether a grant of the site's reserves could arrive well before a pending export.
 // While grants are slow, such an order would only add to the overload.
 func (r *requester) mayRepeatInSite() bool {
-	return r.host.IsEligible() && r.host.Now() >= r.localRetryAt && r.budget.latency < exportTimeout/8
+	return r.host.IsEligible() && !r.probe.isNeeded() && r.host.Now() >= r.localRetryAt && r.budget.latency < exportTimeout/8
 }
 
 // limitOrder reduces a large urgent order by the unsettled orders, which under overload are filled
@@ -280,6 +290,9 @@ func (r *requester) isLostOrSettled(sent *sentOrder) bool {
 // selectMatchmaker prefers the one with fewer pending orders, and changes it after each failure.
 // While none answers, the host is its own.
 func (r *requester) selectMatchmaker() hostid.Node {
+	if responder := r.probe.findResponder(); responder != 0 && len(r.spans) == 0 {
+		return responder
+	}
 	healthy := r.topology.matchmakerLinks.listHealthy()
 	if len(healthy) == 0 || len(r.spans) > 0 {
 		return r.topology.self
@@ -311,6 +324,7 @@ func (r *requester) countPending(matchmaker hostid.Node) (count int) {
 func (r *requester) sendDueOrder(need shortage) time.Duration {
 	sized, localOrderCount := r.sizeOrder(need)
 	matchmaker, sendAt := r.selectMatchmaker(), r.retryAt
+	allowedAt := r.probe.computeSendTime(sized, slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.countAwaited() > 0 }))
 	switch {
 	case sized.Count == 0 || localOrderCount >= maxLocalOrderCount || (sized.UrgentCount == 0 && r.needsEvent):
 		return env.DistantFuture
@@ -319,6 +333,8 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	case matchmaker == r.topology.self && len(r.spans) == 0 && r.host.Network.IsResuming() && !r.topology.isInSmallSite():
 		// The links to the matchmakers are being opened, and a search would only delay them.
 		return env.DistantFuture
+	case r.host.Now() < allowedAt:
+		return allowedAt
 	case sized.UrgentCount == 0 && r.topology.matchmakerLinks.awaitsFirstLink():
 		// The host's own matchmaker has no source, and its refusal would delay the next order by idleRetryDelay.
 		return env.DistantFuture
@@ -361,6 +377,7 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 	r.limit.recordOrder(sized.Count)
 	pending := &sentOrder{matchmaker: matchmaker, sentAt: r.host.Now(), unsettledCount: sized.Count, isUrgent: sized.UrgentCount > 0, isLocal: sized.IsLocal}
 	pending.isLastResort, pending.sparesPins = sized.IsLastResort, sized.SparesPins
+	pending.isToResponder = matchmaker == r.probe.findResponder()
 	r.orders = append(r.orders, pending)
 	return pending
 }
@@ -482,6 +499,7 @@ func (p *sentOrder) applyResult(answer result) {
 func (r *requester) endOrder(ended *sentOrder) {
 	ended.state = hasEnded
 	if !ended.hasGrant {
+		r.probe.removeResponder(ended.matchmaker)
 		if r.failureCount++; r.failureCount >= maxFailureCount {
 			r.awaitEvent()
 		}

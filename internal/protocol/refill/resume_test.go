@@ -34,7 +34,6 @@ func startLargeSite(t *testing.T) (cluster *simulator.Cluster, host *simulator.H
 	return cluster, host, matchmakers
 }
 
-// The host dials no further matchmaker, and sends no order, until its requests have been refused.
 func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) {
 	cluster, host, matchmakers := startLargeSite(t)
 	host.Pause()
@@ -44,11 +43,28 @@ func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) 
 	}
 	host.Resume()
 	startCount := refilltest.CountFree(host) + resumeShortage
-	var violation error
-	if servedCount := host.AllocateMany(startCount); servedCount < startCount {
-		violation = fmt.Errorf("%d starts were refused beside free addresses", startCount-servedCount)
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+}
+
+// Each further order would cost the site donors' addresses and a quorum write.
+func TestResumedHostOrdersOnceOnASaturatedFleet(t *testing.T) {
+	const hopDelay = 150 * time.Millisecond
+	cluster, host, matchmakers := startLargeSite(t)
+	host.Pause()
+	matchmakers[0].Pause()
+	cluster.RunFor(10 * time.Second)
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindOrder || message.Kind == messaging.KindOrderResult {
+			cluster.AfterFunc(hopDelay, message.Deliver)
+		} else {
+			message.Deliver()
+		}
 	}
-	knownbug.ExpectFailure(t, "N472", violation, "refused beside free addresses")
+	host.Resume()
+	matchmakers[0].Resume()
+	startCount, orderCount := refilltest.CountFree(host)+resumeShortage, host.Counters["refill.requests_sent"]
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	require.EqualValues(t, 1, host.Counters["refill.requests_sent"]-orderCount)
 }
 
 // A resuming matchmaker drops the orders that it receives, and the host then orders only 32 addresses at a time.

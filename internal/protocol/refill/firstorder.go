@@ -1,0 +1,122 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/core/hostid"
+)
+
+const (
+	// probedMatchmakerCount is the number of matchmakers that one round of a matchmakerProbe asks.
+	probedMatchmakerCount = 4
+	// probeTimeout separates two rounds. After the first, the host also orders from matchmakers that have not answered.
+	probeTimeout = exportTimeout
+	// acceptedOrderTimeout is how long the host relies on an order that a responder has accepted.
+	// Many hosts return together, and each of their orders costs a quorum write.
+	acceptedOrderTimeout = RequestTimeout / 2
+)
+
+// matchmakerProbe selects the matchmaker of a host that has just started or resumed. That host has no link, and
+// its usual matchmakers may have failed with it. So it sends several an order for no address, which needs no link,
+// and orders from the first that answers. Sending the real order to each would export the addresses several times.
+type matchmakerProbe struct {
+	*market
+	// wasResuming is the result of Network.IsResuming at the last detectPause.
+	wasResuming bool
+	// probedCount counts the probes since the start or the pause. The next round is due at nextRoundAt.
+	probedCount int
+	nextRoundAt time.Duration
+	// responders holds the matchmakers that have answered and have failed no order since, fastest first.
+	responders []hostid.Node
+}
+
+// detectPause returns true once for each pause.
+func (p *matchmakerProbe) detectPause() bool {
+	isResuming := p.host.Network.IsResuming()
+	isNewPause := isResuming && !p.wasResuming
+	if p.wasResuming = isResuming; isNewPause {
+		p.probedCount, p.responders = 0, nil
+	}
+	return isNewPause
+}
+
+// isNeeded is false once the host's links show which matchmakers work.
+func (p *matchmakerProbe) isNeeded() bool {
+	return p.wasResuming || (p.host.Now() < p.timeouts.startedAt+RequestTimeout && len(p.topology.matchmakerLinks.listHealthy()) == 0)
+}
+
+// findResponder returns the matchmaker for the next order, or 0.
+func (p *matchmakerProbe) findResponder() hostid.Node {
+	if len(p.responders) == 0 || !p.isNeeded() {
+		return 0
+	}
+	return p.responders[0]
+}
+
+// removeResponder follows an order that node has refused or let time out.
+func (p *matchmakerProbe) removeResponder(node hostid.Node) {
+	p.responders = slices.DeleteFunc(p.responders, func(responder hostid.Node) bool { return responder == node })
+}
+
+// computeMinTimeout returns the least timeout of pending.
+func (p *matchmakerProbe) computeMinTimeout(pending *sentOrder) time.Duration {
+	switch {
+	case !pending.isToResponder:
+		return 0
+	case pending.isAnswered:
+		return acceptedOrderTimeout
+	default:
+		return probeTimeout
+	}
+}
+
+// computeSendTime returns the loop time from which the host may send sized. The orders of a returning host need exports
+// until it is admitted again. So it postpones those that it can, which would delay the exports for other hosts' starts.
+func (p *matchmakerProbe) computeSendTime(sized order, hasPendingOrder bool) time.Duration {
+	switch {
+	case p.wasResuming && hasPendingOrder && sized.UrgentCount < minRepeatCount && !sized.HasWaiters:
+		// The result or the timeout of that order follows.
+		return env.DistantFuture
+	case sized.UrgentCount > 0:
+		return env.DistantPast
+	case p.wasResuming:
+		// market.restoreOffers follows the end of that state.
+		return env.DistantFuture
+	case !p.host.IsEligible():
+		return p.timeouts.startedAt + 2*RequestTimeout
+	default:
+		return env.DistantPast
+	}
+}
+
+// sendProbes runs before each order. It returns whether that order must wait for an answer,
+// and the loop time at which it must run again.
+func (p *matchmakerProbe) sendProbes(isUrgent bool) (mustWait bool, nextAt time.Duration) {
+	if !isUrgent || !p.isNeeded() || len(p.responders) > 0 {
+		return false, env.DistantFuture
+	}
+	now := p.host.Now()
+	if p.probedCount > 0 && now < p.nextRoundAt {
+		return p.probedCount <= probedMatchmakerCount, p.nextRoundAt
+	}
+	candidates := slices.DeleteFunc(slices.Clone(p.topology.matchmakers), func(node hostid.Node) bool { return node == p.topology.self })
+	if p.probedCount >= len(candidates) {
+		return false, env.DistantFuture
+	}
+	recipient, _ := p.host.Owner.DescribeSelf()
+	for _, node := range candidates[p.probedCount:min(len(candidates), p.probedCount+probedMatchmakerCount)] {
+		p.host.Counters.Increment("refill.matchmakers_probed")
+		p.calls.sendOrder(node, order{Recipient: recipient, Scope: scopeFleet}, func(result) error {
+			p.responders = append(p.responders, node)
+			p.scheduleUpdate()
+			return nil
+		})
+	}
+	p.probedCount, p.nextRoundAt = p.probedCount+probedMatchmakerCount, now+probeTimeout
+	return p.probedCount == probedMatchmakerCount, p.nextRoundAt
+}
+
+// canAnswerProbe reports whether this matchmaker could collect and export for a suspended host. One that has just booted cannot.
+func (m *market) canAnswerProbe() bool { return m.sender.CanCollect() && m.sender.CanExport() }
