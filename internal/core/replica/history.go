@@ -16,8 +16,10 @@ const (
 	// maxHistoryCost limits the entries to 2 MB. A span costs 1, and an entry entryCost more.
 	maxHistoryCost = 1 << 18
 	entryCost      = 6
-	// maxCheckpointCount covers over half an hour of waves under load.
-	maxCheckpointCount = 2048
+	// At maxCheckpointCount, a History keeps the newest recentCheckpointCount, and up to sparseCheckpointCount
+	// earlier ones whose IDs are multiples of sparseDivisor. Those cover about 45 minutes of waves under load.
+	maxCheckpointCount, recentCheckpointCount, sparseCheckpointCount = 2048, 512, 1024
+	sparseDivisor                                                    = 16
 	// recentDigestCount is the number of the ring's own past digests that a History remembers.
 	recentDigestCount = 256
 )
@@ -48,6 +50,9 @@ type Checkpoint struct {
 	Coverage
 }
 
+// isSparse depends only on the wave, so both sides of a split keep the same old checkpoints.
+func (c Checkpoint) isSparse() bool { return c.ID%sparseDivisor == 0 }
+
 // History holds the spans of the ring's recent changes, and the checkpoints of the waves that the ring
 // includes. A peer that includes one of those waves lacks at most the records in its uncovered spans.
 // The indexes of the entries start at 1, and have a meaning only inside one process.
@@ -59,6 +64,8 @@ type History struct {
 	spanCount uint64
 	// checkpoints holds the oldest first.
 	checkpoints []Checkpoint
+	// checkpointIndexes locates the newest checkpoint of each wave.
+	checkpointIndexes map[WaveID]int
 
 	// digests is a circular buffer. The ring only grows, so it includes every ring with one of these digests.
 	digests     [recentDigestCount]uint64
@@ -66,7 +73,7 @@ type History struct {
 }
 
 func newHistory() *History {
-	return &History{firstIndex: 1, checkpoints: []Checkpoint{{Coverage: CoverBefore(1)}}}
+	return &History{firstIndex: 1, checkpoints: []Checkpoint{{Coverage: CoverBefore(1)}}, checkpointIndexes: map[WaveID]int{0: 0}}
 }
 
 // End returns the index of the next change.
@@ -74,10 +81,8 @@ func (h *History) End() uint64 { return h.firstIndex + uint64(len(h.entries)) }
 
 // FindCheckpoint returns the newest checkpoint of a wave that the ring includes.
 func (h *History) FindCheckpoint(id WaveID) (checkpoint Checkpoint, found bool) {
-	for _, candidate := range slices.Backward(h.checkpoints) {
-		if candidate.ID == id {
-			return candidate, true
-		}
+	if index, isStored := h.checkpointIndexes[id]; isStored {
+		return h.checkpoints[index], true
 	}
 	return Checkpoint{WaveLink: WaveLink{ID: id}}, id == 0 || slices.Contains(h.digests[:], id)
 }
@@ -146,9 +151,19 @@ func (h *History) Includes(id WaveID) bool {
 }
 
 // SampleCheckpoints returns about 30 of the newest checkpoints, and older ones at exponentially growing distances.
+// It prefers those that a peer keeps longest.
 func (h *History) SampleCheckpoints() (sample []Checkpoint) {
-	for distance := 1; distance <= len(h.checkpoints); distance += 1 + max(0, distance-24)/4 {
-		sample = append(sample, h.checkpoints[len(h.checkpoints)-distance])
+	for distance, step := 1, 1; distance <= len(h.checkpoints); distance += step {
+		step = 1 + max(0, distance-24)/4
+		index := len(h.checkpoints) - distance
+		selected := h.checkpoints[index]
+		for _, candidate := range slices.Backward(h.checkpoints[max(0, index-step+1) : index+1]) {
+			if candidate.isSparse() && candidate.ID != 0 {
+				selected = candidate
+				break
+			}
+		}
+		sample = append(sample, selected)
 	}
 	return sample
 }
@@ -244,15 +259,27 @@ func (h *History) addCheckpoint(link WaveLink, coverage Coverage, digest uint64)
 		checkpoint.Coverage = CoverBefore(h.End())
 	}
 	if len(h.checkpoints) == maxCheckpointCount {
-		h.checkpoints = h.checkpoints[1:]
+		h.pruneCheckpoints()
 	}
+	h.checkpointIndexes[link.ID] = len(h.checkpoints)
 	h.checkpoints = append(h.checkpoints, checkpoint)
 	return checkpoint
+}
+
+func (h *History) pruneCheckpoints() {
+	recentIndex := len(h.checkpoints) - recentCheckpointCount
+	sparse := slices.DeleteFunc(h.checkpoints[:recentIndex], func(old Checkpoint) bool { return !old.isSparse() })
+	h.checkpoints = slices.Concat(sparse[max(0, len(sparse)-sparseCheckpointCount):], h.checkpoints[recentIndex:])
+	clear(h.checkpointIndexes)
+	for index, kept := range h.checkpoints {
+		h.checkpointIndexes[kept.ID] = index
+	}
 }
 
 // reset forgets all changes, and the rings that the local one has included. No earlier index stays valid.
 func (h *History) reset() {
 	h.firstIndex, h.entries, h.cost = h.End()+1, nil, 0
 	h.checkpoints = nil
+	clear(h.checkpointIndexes)
 	clear(h.digests[:])
 }

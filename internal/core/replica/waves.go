@@ -110,7 +110,7 @@ func (r *Replica) RecordPulledWave(head WaveID, lineage []WaveLink, pulled Cover
 // RecordIncludedWave stores that the ring includes the wave id.
 func (r *Replica) RecordIncludedWave(id WaveID) {
 	known, _ := r.history.FindCheckpoint(id)
-	isStored := slices.ContainsFunc(r.history.checkpoints, func(stored Checkpoint) bool { return stored.ID == id })
+	_, isStored := r.history.checkpointIndexes[id]
 	if id != 0 && (!isStored || (id == r.ring.Digest() && known.CoveredEnd() != r.history.End())) {
 		r.storeCheckpoint(WaveLink{ID: id}, Coverage{}, compact.Update{})
 	}

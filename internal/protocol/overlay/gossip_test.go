@@ -12,6 +12,7 @@ import (
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/protocol/overlay/gossip"
 	"ringlet/internal/protocol/overlay/topology"
 )
 
@@ -136,15 +137,16 @@ func TestTakeoverReachesOtherSitesAtOnceUnderLoad(t *testing.T) {
 	}
 }
 
-func TestLoadedFleetSendsAboutTwoFramesPerHostAndSecond(t *testing.T) {
+func TestLoadedFleetSendsLittleMoreThanItsWaves(t *testing.T) {
 	t.Parallel()
 	const seconds = 10
 	f := startCluster(t, 1, fleetCIDR, 150, 100, 50)
 	f.runGrants(50, 20*time.Second)
 	clear(f.counters)
 	traffic := f.measureTraffic(func() { f.runGrants(50, seconds*time.Second) })
-	assert.Less(t, float64(traffic.Frames)/float64(len(f.hosts)*seconds), 2.7)
-	assert.InDelta(t, seconds, f.counters["overlay.waves_started"], 1)
+	waveRate := 1 / gossip.WaveInterval.Seconds()
+	assert.Less(t, float64(traffic.Frames)/float64(len(f.hosts)*seconds), waveRate+1)
+	assert.InDelta(t, waveRate*seconds, f.counters["overlay.waves_started"], 1)
 	assert.Zero(t, f.countPulls())
 }
 

@@ -23,8 +23,10 @@ const (
 	// minCompactPageMemberCount is the fleet size from which a page is shorter if it refers to the member tables
 	// than if it lists its hosts. With 16,000 members it has a third of the bytes.
 	minCompactPageMemberCount = 1024
-	// maxQueryWaveCount exceeds the length of History.SampleCheckpoints.
-	maxQueryWaveCount = 64
+	// newLinkWaveCount is the number of the newest waves that the first catch-up on a gossip link offers beside
+	// History.SampleCheckpoints. After a split of up to 30 s, they include the last wave that both sides have.
+	newLinkWaveCount  = 192
+	maxQueryWaveCount = 64 + newLinkWaveCount
 	// maxLineageLength limits the missed waves of which an answer lets the host store checkpoints.
 	maxLineageLength = 64
 )
@@ -65,6 +67,14 @@ func newCatchUp(history *replica.History, peerHead replica.WaveID) *catchUp {
 
 // buildQuery names large member tables if the answer is probably a full page.
 func (c *catchUp) buildQuery(host *link.Host, l *peerLink) Query {
+	if c.next == 0 && l.Purpose.IsGossip() && l.getIncludedEnd() == 0 && l.Peer.MaxVersion.Supports(replica.FeatureFrequentWaves) {
+		all := host.State.History().ListCheckpoints()
+		for _, recent := range all[max(0, len(all)-newLinkWaveCount):] {
+			if recent.ID != 0 && len(c.bases) < maxQueryWaveCount && !slices.Contains(c.bases, recent.ID) {
+				c.bases = append(c.bases, recent.ID)
+			}
+		}
+	}
 	body := Query{IsCatchUp: true, Bases: c.bases, Head: c.head, IncludedEnd: l.getIncludedEnd(), First: c.next}
 	expectsFullPage := c.next != 0 || host.State.History().GetNewestCheckpoint().ID == 0
 	c.tables = nil

@@ -49,6 +49,7 @@ func New(links *link.Table, queues *link.MessageQueues, observers *link.Observer
 		r.pulls.schedulePulls()
 	})}
 	r.waves.task = env.NewTask(r.Environment, r.waves.startWave)
+	r.waves.initializeBackup()
 	r.pulls.task = env.NewTask(r.Environment, r.pulls.startPulls)
 	r.pushes.task = env.NewTask(r.Environment, r.pushes.flushDueLinks)
 	return r

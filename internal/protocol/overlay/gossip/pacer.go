@@ -2,15 +2,17 @@ package gossip
 
 import "time"
 
-const (
-	// loadFactor is the ratio of a pacer's interval under lasting load to its least interval.
-	loadFactor = 10
-	// burstDuration is the size of a pacer's token bucket, as time at the rate under lasting load.
-	burstDuration = 8 * time.Second
-)
+// burstDuration is the size of a pacer's token bucket, as time at the rate under lasting load.
+const burstDuration = 8 * time.Second
 
-// pacer is a token bucket for one stream of frames. A frame after a pause leaves at once, those of a
-// short burst minInterval apart, and those of a lasting load loadFactor times that.
+// pace holds the intervals between the frames of a stream, in a short burst and under lasting load.
+type pace struct{ burstInterval, loadInterval time.Duration }
+
+func (p pace) scaleBy(factor float64) pace {
+	return pace{time.Duration(factor * float64(p.burstInterval)), time.Duration(factor * float64(p.loadInterval))}
+}
+
+// pacer is a token bucket for one stream of frames. A frame after a pause leaves at once.
 type pacer struct {
 	// nextAt is the earliest time of the next frame.
 	nextAt time.Duration
@@ -18,7 +20,7 @@ type pacer struct {
 	refilledAt time.Duration
 }
 
-func (p *pacer) recordFrame(now, minInterval time.Duration) {
-	p.refilledAt = min(max(p.refilledAt, now), now+burstDuration) + loadFactor*minInterval
-	p.nextAt = max(now+minInterval, p.refilledAt-burstDuration)
+func (p *pacer) recordFrame(now time.Duration, intervals pace) {
+	p.refilledAt = min(max(p.refilledAt, now), now+burstDuration) + intervals.loadInterval
+	p.nextAt = max(now+intervals.burstInterval, p.refilledAt-burstDuration)
 }

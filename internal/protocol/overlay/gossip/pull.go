@@ -181,7 +181,7 @@ func (p *puller) handleSummary(l *peerLink, body *Summary) error {
 	if isLazy && body.IsLazy && l != p.tree.parent {
 		delay = p.fetcher.selectLazyDelay(body.Epochs)
 	}
-	p.waves.followParent(l)
+	p.waves.handleSummary(l, body)
 	return p.fetcher.requireEpochs(l, body.Epochs, delay)
 }
 

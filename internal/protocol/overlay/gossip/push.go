@@ -12,14 +12,20 @@ import (
 	"ringlet/internal/protocol/overlay/link"
 )
 
-// The mean of the least time from one frame on a link to the next. Under load it is loadFactor times as long.
-const (
-	parentPushInterval = 25 * time.Millisecond
-	// childPushInterval applies to the deltas for a child. Under load it exceeds the time to the next wave, which takes them along.
-	childPushInterval = 2 * minWaveInterval
-	// otherPushInterval applies to the links between two trees, and to those without supportsWaves.
-	otherPushInterval   = minWaveInterval
-	LazySummaryInterval = 400 * time.Millisecond
+// LazySummaryInterval is the mean of the least time between two summaries on a lazy link.
+const LazySummaryInterval = 400 * time.Millisecond
+
+// The mean paces of the frames on a link.
+var (
+	// A push wakes only the host's ancestors, so it can be quick while the host has pushCredit.
+	quickPace = pace{15 * time.Millisecond, 0}
+	// parentPace applies without pushCredit, and on the link from a spoke, which may be thin.
+	parentPace = pace{25 * time.Millisecond, 250 * time.Millisecond}
+	// childPace applies to the deltas for a child. Under load it exceeds the time to the next wave, which takes them along.
+	childPace = pace{2 * minWaveInterval, 2 * fullWaveInterval}
+	// otherPace applies to the links between two trees, and to those without supportsWaves.
+	otherPace = pace{100 * time.Millisecond, time.Second}
+	lazyPace  = pace{LazySummaryInterval, 10 * LazySummaryInterval}
 )
 
 const (
@@ -33,6 +39,8 @@ const (
 	maxTreeDeltaBytes = 128 << 10
 	// pushBatchSize limits the records of one frame, and so the time for which they occupy the event loop.
 	pushBatchSize = 1024
+	// maxPushCredit lasts from one wave to the next.
+	maxPushCredit = 12
 )
 
 // pusher describes the local replica's changes to the peers.
@@ -46,6 +54,9 @@ type pusher struct {
 	task   *env.Task
 	// changeCount counts all changes of the replica.
 	changeCount uint64
+	// pushCredit is the number of pushes at quickPace until the next wave, which renews it. An overloaded
+	// ancestor delays the waves, and so receives fewer pushes.
+	pushCredit float64
 }
 
 // pushState is what one link has been told about the local replica.
@@ -84,25 +95,26 @@ func (p *pusher) handleRoleChange(l *peerLink) {
 		p.sendSummaryAs(l, l.isChild)
 	}
 	// The peer may have pushed on this link all along, and then sends no further summary.
-	if !l.isLazy && l.nextPull != nil && (l != p.tree.parent || !p.State.History().Includes(l.peerHead)) {
+	if !l.isLazy && l.nextPull != nil && (!p.tree.isUpstream(l) || !p.State.History().Includes(l.peerHead)) {
 		p.pulls.requestPull(l)
 	}
 }
 
 func (p *pusher) queueChange(change replica.Change) {
 	p.changeCount++
+	p.waves.load.addRecords(p.Environment.Now(), len(change.Changed), p.State.CountMembers())
 	var delta *EpochUpdate
 	if change.Epoch != nil {
 		delta = p.epochs.recordChange(change)
 	}
 	isPushable := change.Genesis == nil && change.Flags == 0 && change.Plan == nil && change.Closures == nil &&
 		(change.Epoch == nil || (delta != nil && len(delta.Body) <= maxTreeDeltaBytes))
-	isFromParent := p.tree.parent != nil && change.Source == p.tree.parent.ID
 	source := p.links.peers[change.Source]
+	isFromParent, isWaveDue := p.tree.isUpstream(source), !p.waves.isIdle()
 	// The other peers probably have what a large pull has fetched.
 	isLargePull := source != nil && source.activePull != nil && change.Epoch == nil && len(change.Changed) > pushBatchSize
 	for _, l := range p.links.gossipPeers {
-		isTooLarge := delta != nil && len(delta.Body) > maxPushDeltaBytes && !l.isChild && l != p.tree.parent
+		isTooLarge := delta != nil && len(delta.Body) > maxPushDeltaBytes && !l.isChild && !p.tree.isUpstream(l)
 		if l.hasSummary && (!isPushable || (l.isPushing() && l != source && (isTooLarge || isLargePull))) {
 			p.CountEvent("overlay.changes_summarized")
 			l.hasSummary = false
@@ -115,6 +127,8 @@ func (p *pusher) queueChange(change replica.Change) {
 			p.scheduleFlush(l, l.flushedAt+urgentInterval)
 		case l.isChild && delta != nil && isFromParent:
 			p.scheduleFlush(l, 0)
+		case l.isLazy && isWaveDue:
+			// The summary follows the last wave; see waveRelay.handleIdleTimeout.
 		case l.isLazy || (l != source && (!l.isChild || delta != nil)):
 			p.scheduleFlush(l, l.pacer.nextAt)
 		}
@@ -136,16 +150,26 @@ func (p *pusher) reportEnd(l *peerLink) {
 	p.scheduleFlush(l, l.pacer.nextAt)
 }
 
-func (p *pusher) selectInterval(l *peerLink) time.Duration {
+// renewCredit runs after each wave.
+func (p *pusher) renewCredit() {
+	slowdown := p.waves.load.getSlowdown()
+	p.pushCredit = maxPushCredit / (slowdown * slowdown)
+}
+
+// takePace returns the pace of a frame that has just left on l, and charges it to pushCredit.
+func (p *pusher) takePace(l *peerLink) pace {
 	switch {
 	case l.isLazy:
-		return LazySummaryInterval
+		return lazyPace
 	case l.isChild:
-		return childPushInterval
-	case l == p.tree.parent:
-		return parentPushInterval
+		return childPace
+	case !p.tree.isUpstream(l):
+		return otherPace
+	case p.pushCredit < 1 || (p.tree.isInSpoke && l.Peer.Site != p.Self.Site):
+		return parentPace
 	default:
-		return otherPushInterval
+		p.pushCredit--
+		return quickPace
 	}
 }
 
@@ -171,7 +195,10 @@ func (p *pusher) flushDueLinks() {
 		}
 		if sendFrames(l) {
 			l.flushedAt = now
-			l.pacer.recordFrame(now, time.Duration(scale*float64(p.selectInterval(l))))
+			// Between waves, a lazy link carries only urgent epochs and the replies to idle peers, which have their own limits.
+			if !l.isLazy || p.waves.isIdle() {
+				l.pacer.recordFrame(now, p.takePace(l).scaleBy(scale))
+			}
 		}
 	}
 }
@@ -208,6 +235,7 @@ func (p *pusher) sendSummaryAs(l *peerLink, isLazy bool) {
 	p.links.SendFrame(l.Link, link.EncodeFrame(link.FrameSummary, Summary{
 		Cluster: l.AnnouncedCluster, Flags: p.State.Flags(), Epochs: numbers, Digest: p.State.Ring().Digest(), IsLazy: isLazy,
 		Head: l.sentHead, End: l.describedEnd,
+		IsIdle: l.isLazy && p.waves.isIdle(), OffersWaves: l.isLazy && !p.waves.load.isBusy(),
 	}))
 }
 
@@ -219,7 +247,7 @@ func (p *pusher) sendDeltas(l *peerLink) (hasSent bool) {
 }
 
 func (p *pusher) sendWave(l *peerLink, body Push) {
-	l.pacer.recordFrame(p.Environment.Now(), childPushInterval)
+	l.pacer.recordFrame(p.Environment.Now(), childPace)
 	p.sendPush(l, body)
 }
 
@@ -234,7 +262,7 @@ func (p *pusher) sendPush(l *peerLink, body Push) {
 func (p *pusher) sendPushes(l *peerLink) (hasSent bool) {
 	history := p.State.History()
 	spans, isComplete := history.ListMissing(replica.CoverBefore(l.describedEnd), l.ID)
-	if !isComplete || (l != p.tree.parent && len(spans) > MaxPushRecordCount) {
+	if !isComplete || (!p.tree.isUpstream(l) && len(spans) > MaxPushRecordCount) {
 		p.CountEvent("overlay.changes_summarized")
 		p.sendSummary(l)
 		return true

@@ -67,6 +67,8 @@ type treeNotice struct {
 	Depth uint8 `cbor:"2,keyasint,omitempty"`
 	// IsChild means that the receiver is the sender's parent.
 	IsChild bool `cbor:"3,keyasint,omitempty"`
+	// IsBackupChild means that the receiver is the sender's backup parent.
+	IsBackupChild bool `cbor:"6,keyasint,omitempty"`
 }
 
 func (n treeNotice) isNearerThan(other treeNotice) bool {
@@ -94,10 +96,12 @@ type pushTree struct {
 	handleUpdate     func()
 	task             *env.Task
 
-	// parent is nil at a root.
-	parent    *peerLink
-	position  treeNotice
-	updatedAt time.Duration
+	// parent is nil at a root. backup, unless nil, also supplies the waves and takes the pushes until backupEnd; see backup.go.
+	parent, backup       *peerLink
+	backupEnd            time.Duration
+	hasSpokes, isInSpoke bool
+	position             treeNotice
+	updatedAt            time.Duration
 	// lostAt is when the host last lost its path.
 	lostAt time.Duration
 	// former is the position that limits the next ones until stretchEnd.
@@ -106,6 +110,9 @@ type pushTree struct {
 	// movedAt is when position last changed, and ringChangedAt when the ring did.
 	movedAt, ringChangedAt time.Duration
 }
+
+// isUpstream reports whether l, which may be nil, leads to the parent or the backup parent.
+func (t *pushTree) isUpstream(l *peerLink) bool { return l != nil && (l == t.parent || l == t.backup) }
 
 func (t *pushTree) handleNotice(l *peerLink, notice *treeNotice) error {
 	if t.links.supportsWaves(l) {
@@ -125,6 +132,7 @@ func (t *pushTree) updateTree() {
 	}
 	t.updatedAt = t.Environment.Now()
 	t.selectParent()
+	t.expireBackup()
 	notice := t.position
 	if t.IsResuming() {
 		// No neighbor selects such a parent, so none waits while this host catches up.
@@ -135,13 +143,13 @@ func (t *pushTree) updateTree() {
 			l.isClassified = true
 			continue
 		}
-		if notice.IsChild = l == t.parent; notice != l.sentNotice {
+		if notice.IsChild, notice.IsBackupChild = l == t.parent, l == t.backup; notice != l.sentNotice {
 			l.sentNotice = notice
 			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, notice))
 		}
 		l.isClassified = l.peerNotice.Root != 0
-		isLazy := t.shouldBeLazy(l)
-		isChild := !isLazy && l.peerNotice.IsChild && l != t.parent
+		isLazy := t.shouldBeLazy(l) && l != t.backup && !l.peerNotice.IsBackupChild
+		isChild := !isLazy && (l.peerNotice.IsChild || l.peerNotice.IsBackupChild) && !t.isUpstream(l)
 		if isLazy != l.isLazy || isChild != l.isChild {
 			l.isLazy, l.isChild = isLazy, isChild
 			t.handleRoleChange(l)
@@ -200,8 +208,9 @@ func (t *pushTree) selectParent() {
 	if t.updatedAt >= t.stretchEnd {
 		t.former = t.position
 	}
+	t.hasSpokes, t.isInSpoke = len(layout.Spokes) > 0, !layout.IsHub(t.Self.Site)
 	var parent *peerLink
-	best := treeNotice{treePath: treePath{Root: t.Self.Node, IsSpokeRoot: !layout.IsHub(t.Self.Site)}}
+	best := treeNotice{treePath: treePath{Root: t.Self.Node, IsSpokeRoot: t.isInSpoke}}
 	if t.parent != nil {
 		if position, isPossible := t.computePosition(t.parent, layout); isPossible && position.isNearerThan(best) {
 			parent, best = t.parent, position
@@ -213,7 +222,7 @@ func (t *pushTree) selectParent() {
 			continue
 		}
 		// A new parent costs a pull, and a further link into a spoke another copy of each wave.
-		isSmallGain := position.Depth+minDepthGain > best.Depth || (l.Peer.Site != t.Self.Site && !layout.IsHub(t.Self.Site))
+		isSmallGain := position.Depth+minDepthGain > best.Depth || (l.Peer.Site != t.Self.Site && t.isInSpoke)
 		isKept := parent != nil && parent == t.parent && position.Root == best.Root &&
 			((position.treePath == best.treePath && isSmallGain) || t.awaitSettling(best, l))
 		if !isKept {

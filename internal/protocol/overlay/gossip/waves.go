@@ -21,8 +21,10 @@ import (
 // A wave also tells each child up to which index of the child's History it includes that child's ring.
 // So every host knows which of its changes a wave may lack, and a pull fetches only those (see catchUp).
 const (
-	// minWaveInterval applies to a short burst. Under load the root starts one wave a second (see pacer).
-	minWaveInterval = 100 * time.Millisecond
+	// minWaveInterval applies to a short burst, and WaveInterval to lasting load. Every wave wakes every host.
+	minWaveInterval, WaveInterval = 100 * time.Millisecond, 160 * time.Millisecond
+	// fullWaveInterval follows a wave of waveSpanCount under lasting load. The interval of a smaller wave is proportional.
+	fullWaveInterval = time.Second
 	// waveSpanCount limits a wave to about 30 kB, half of what a link of 512 kbit/s carries in a second.
 	waveSpanCount = 3072
 	// A wave also takes 1/backlogDivisor of the waiting spans, so that 100,000 drain within 20 s.
@@ -44,6 +46,8 @@ type waveState struct {
 	sentHead, peerHead replica.WaveID
 	// heldWaves wait for the pull of their base.
 	heldWaves []*Push
+	// isPeerIdle means that the peer's last summary had IsIdle, and has had no reply.
+	isPeerIdle bool
 }
 
 func (s *waveState) addReceipt(peerEnd, localEnd uint64) {
@@ -81,6 +85,8 @@ type waveRelay struct {
 	pulls  *puller
 	task   *env.Task
 	pacer  pacer
+	load   loadMeter
+	backupState
 
 	// head is the wave that the children are to include. headAt is when the last wave arrived or started.
 	head   replica.WaveID
@@ -119,6 +125,10 @@ func (w *waveRelay) startWave() {
 	if w.tree.parent != nil || (!w.isEstablishedRoot && slices.ContainsFunc(w.links.gossipPeers, isAhead)) {
 		return
 	}
+	if w.tree.backup != nil {
+		// The host has lost its parent, and still receives the waves of another root.
+		return
+	}
 	if base.ID == w.State.Ring().Digest() {
 		w.isEstablishedRoot = true
 		// After a start of the process, getHead follows the checkpoints that pulls store, which no wave has named.
@@ -127,12 +137,12 @@ func (w *waveRelay) startWave() {
 		}
 		return
 	}
-	now := w.Environment.Now()
-	w.pacer.recordFrame(now, minWaveInterval)
 	spans, coveredEnd := selectWaveSpans(history, base.Coverage)
+	w.pacer.recordFrame(w.Environment.Now(), w.selectPace(len(spans)))
 	records := w.State.ListRecords(spans)
 	needsPulls := coveredEnd == 0 || len(records) > maxWaveRecordCount || (!w.isEstablishedRoot && coveredEnd < history.End())
-	w.headAt, w.isEstablishedRoot = now, true
+	w.isEstablishedRoot = true
+	w.recordWaveArrival()
 	if needsPulls {
 		// No wave leads from base to the ring, or base may be far behind the fleet. Each host pulls what it lacks.
 		w.CountEvent("overlay.waves_without_base")
@@ -148,6 +158,21 @@ func (w *waveRelay) startWave() {
 	w.CountEvent("overlay.waves_started")
 	w.State.RecordOwnWave(wave)
 	w.relayWave(&wave, len(records))
+}
+
+// computeInterval returns the time between two small waves under the present load.
+func (w *waveRelay) computeInterval() time.Duration {
+	return min(time.Duration(w.load.getSlowdown()*float64(WaveInterval)), fullWaveInterval)
+}
+
+// selectPace returns the intervals that follow a wave of spanCount spans. Not even a burst may exceed the rate of a thin link.
+func (w *waveRelay) selectPace(spanCount int) pace {
+	transferTime := fullWaveInterval * time.Duration(min(spanCount, waveSpanCount)) / waveSpanCount
+	selected := pace{minWaveInterval, max(w.computeInterval(), transferTime)}
+	if w.tree.hasSpokes {
+		selected.burstInterval = max(minWaveInterval, transferTime)
+	}
+	return selected
 }
 
 // selectWaveSpans returns the uncovered spans of base before the index coveredEnd, which is 0 if they are unknown.
@@ -173,6 +198,8 @@ func (w *waveRelay) relayWave(wave *replica.Wave, recordCount int) {
 	w.head = wave.ID
 	coveredEnd := w.getHead().CoveredEnd()
 	for _, l := range w.links.gossipPeers {
+		// If no further wave follows, the reply is the summary of handleIdleTimeout.
+		w.replyToIdlePeer(l, w.idleAt)
 		if l.isChild && l.sentHead != wave.ID {
 			l.sentHead = wave.ID
 			w.Environment.Counters["overlay.records_pushed"] += uint64(recordCount)
@@ -187,16 +214,24 @@ func (w *waveRelay) announceHead(head replica.WaveID) {
 }
 
 // followParent adopts the newest wave of the peer of l, if that is the parent and the ring includes that wave.
+// Of a parent and a backup parent, one is late, so the wave must then be the newest that the ring includes.
 func (w *waveRelay) followParent(l *peerLink) {
-	if l == w.tree.parent && l.peerHead != 0 && l.peerHead != w.head && w.State.History().Includes(l.peerHead) {
+	history := w.State.History()
+	if w.tree.isUpstream(l) && l.peerHead != 0 && l.peerHead != w.head && history.Includes(l.peerHead) &&
+		(w.tree.backup == nil || l.peerHead == history.GetNewestCheckpoint().ID) {
 		w.announceHead(l.peerHead)
 	}
 }
 
 func (w *waveRelay) handleWave(l *peerLink, body *Push) error {
+	if w.tree.backup != nil && w.isDuplicateWave(l, body.Wave) {
+		l.peerHead = body.Wave.ID
+		return nil
+	}
 	l.heldWaves = append(l.heldWaves, body)
-	if l == w.tree.parent {
-		w.headAt = w.Environment.Now()
+	if w.tree.isUpstream(l) {
+		w.recordWaveArrival()
+		w.extendBackup(l, body.Wave)
 	}
 	return w.mergeHeldWaves(l)
 }
@@ -242,7 +277,7 @@ func (w *waveRelay) mergeWave(l *peerLink, body *Push) error {
 		return errors.New("a wave covers changes that the link has not described")
 	}
 	wave := replica.Wave{Base: header.Base, ID: header.ID, Records: records, Encoded: body.Update, CoveredEnd: header.CoveredEnd}
-	if err := w.State.MergeWave(wave, l.ID); err != nil || l != w.tree.parent {
+	if err := w.State.MergeWave(wave, l.ID); err != nil || !w.tree.isUpstream(l) {
 		return err
 	}
 	w.relayWave(&wave, len(records))

@@ -21,6 +21,11 @@ type Summary struct {
 	// Head is the sender's newest wave, and End the index of its History. Key 9 is taken by cluster version 4.
 	Head replica.WaveID `cbor:"10,keyasint,omitempty"`
 	End  uint64         `cbor:"11,keyasint,omitempty"`
+	// IsIdle means that the sender has had no wave for its idle timeout. A receiver that has a later wave replies with a summary.
+	IsIdle bool `cbor:"20,keyasint,omitempty"`
+	// OffersWaves means that the receiver may make the sender its backup parent. In a busy fleet
+	// it may not, because the pulls of a whole subtree would add to the load.
+	OffersWaves bool `cbor:"21,keyasint,omitempty"`
 }
 
 // EpochUpdate is an encoded epoch.Delta or epoch.Epoch. The header lets a

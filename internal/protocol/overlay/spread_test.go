@@ -1,0 +1,91 @@
+package overlay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"ringlet/internal/protocol/overlay/gossip"
+)
+
+// measureSpread runs action, and returns the sorted times that its records have needed to the last of hosts.
+func (f *fleet) measureSpread(action func()) (delays []time.Duration) {
+	arrivals := f.trackArrivals()
+	action()
+	f.runUntil(time.Minute, "convergence", f.isConverged)
+	for counter, writtenAt := range arrivals.first {
+		delays = append(delays, arrivals.last[counter]-writtenAt)
+	}
+	slices.Sort(delays)
+	return delays
+}
+
+// pauseOutsideFleet pauses hosts, which then neither write records nor count for the convergence.
+func (f *fleet) pauseOutsideFleet(hosts ...*host) {
+	f.pauseHosts(hosts...)
+	f.hosts = slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.loop.IsPaused() })
+}
+
+// listTopParents returns the hosts whose parent is the root, or in another site.
+func (f *fleet) listTopParents() []*host {
+	root := f.findRoot()
+	return slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool {
+		parent := current.gossip.GetParent()
+		return parent == nil || (parent.Peer.Node != root.peer.Node && parent.Peer.Site == current.peer.Site)
+	})
+}
+
+func TestRecordsReachALoadedFleetWithinAFifthOfASecond(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
+	f.runGrants(50, 15*time.Second)
+	delays := f.measureSpread(func() { f.runGrants(50, 5*time.Second) })
+	assert.Less(t, delays[len(delays)/2], 200*time.Millisecond)
+	assert.Less(t, delays[len(delays)-1], 350*time.Millisecond)
+	assert.Zero(t, f.counters["overlay.backup_parents_adopted"])
+}
+
+func TestPausedParentDelaysItsSubtreeByLessThanASecond(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(3) {
+		f := startCluster(t, randomSeed, fleetCIDR, 60, 40)
+		f.runGrants(50, 2*time.Second)
+		all, parents := f.hosts, f.listTopParents()
+		f.pauseOutsideFleet(parents[f.random.IntN(len(parents))])
+		clear(f.counters)
+		delays := f.measureSpread(func() { f.runGrants(50, 3*time.Second) })
+		assert.Less(t, delays[len(delays)-1], time.Second, "seed %d", randomSeed)
+		assert.Positive(t, f.counters["overlay.backup_parents_adopted"])
+
+		f.hosts = all
+		f.healFaults()
+		f.runGrants(50, gossip.BackupDuration+2*time.Second)
+		assert.Zero(t, f.counters["overlay.parents_changed"])
+		f.runFor(time.Second)
+		assert.LessOrEqual(t, f.measureCopies(), 1.0, "the backup parents must end")
+	}
+}
+
+// BenchmarkSpread reports the time until the last running host has a record, after some hosts other than the root have paused.
+func BenchmarkSpread(b *testing.B) {
+	const grantsPerSecond, seconds = 60, 12
+	for _, pausedCount := range []int{0, 18, 150} {
+		runFleetBenchmark(b, fmt.Sprintf("paused=%d", pausedCount), func(f *fleet) map[string]float64 {
+			f.runGrants(grantsPerSecond, 25*time.Second)
+			root := f.findRoot()
+			f.pauseOutsideFleet(slices.DeleteFunc(f.shuffleHosts(), func(current *host) bool { return current == root })[:pausedCount]...)
+			f.network.ResetTraffic()
+			clear(f.counters)
+			delays := f.measureSpread(func() { f.runGrants(grantsPerSecond, seconds*time.Second) })
+			hostCount := float64(len(f.hosts))
+			return map[string]float64{
+				"p50-s": delays[len(delays)/2].Seconds(), "p90-s": delays[len(delays)*9/10].Seconds(), "p99-s": delays[len(delays)*99/100].Seconds(),
+				"frames/host/s": float64(f.network.Sent.Frames) / hostCount / seconds, "B/host/s": float64(f.network.Sent.Bytes) / hostCount / seconds,
+				"pulls/host": float64(f.countPulls()) / hostCount, "backups/host": float64(f.counters["overlay.backup_parents_adopted"]) / hostCount,
+			}
+		})
+	}
+}
