@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -184,4 +185,27 @@ func TestRecordsHaveSequencesOnlyWhilePeersMayKeepVersionVectors(t *testing.T) {
 	require.NoError(t, state.RaiseVersion(replica.Version5))
 	state.NumberRecords(unnumbered)
 	require.Equal(t, []uint32{7, 1, 0, 0}, []uint32{numbered[0].Incarnation, numbered[0].Sequence, unnumbered[0].Incarnation, unnumbered[0].Sequence})
+}
+
+func TestBothSidesOfALongSplitKeepACommonCheckpoint(t *testing.T) {
+	t.Parallel()
+	// Each side has 32 minutes of waves after the split.
+	const commonCount, splitCount = 5000, 12_000
+	for randomSeed := range uint64(5) {
+		buildHistory := func(side uint64) *replica.History {
+			state, random := createReplica(t, env.NewLog(&memoryLog{})), rand.New(rand.NewPCG(randomSeed, 0))
+			for index := range commonCount + splitCount {
+				if index == commonCount {
+					random = rand.New(rand.NewPCG(randomSeed, side))
+				}
+				state.RecordPulledWave(random.Uint64(), nil, replica.Coverage{})
+			}
+			return state.History()
+		}
+		local, peer := buildHistory(1), buildHistory(2)
+		require.LessOrEqual(t, len(local.ListCheckpoints()), 2048)
+		require.True(t, slices.ContainsFunc(local.SampleCheckpoints(), func(offered replica.Checkpoint) bool {
+			return offered.ID != 0 && peer.Includes(offered.ID)
+		}), "seed %d", randomSeed)
+	}
 }

@@ -54,7 +54,7 @@ const (
 	FeatureMatchmakerHierarchy = Feature(Version5)
 	// FeatureWaves logs waves and their checkpoints, and ends version vectors. Daemons that support it exchange waves at any cluster version.
 	FeatureWaves = Feature(Version5)
-	// FeatureFrequentWaves allows a longer list of waves in a query. Daemons that support it send one at any cluster version.
+	// FeatureFrequentWaves adds a frame type for waves, and allows a longer list of waves in a query. Daemons that support it use them at any cluster version.
 	FeatureFrequentWaves = Feature(Version6)
 	// FeatureWithheldExports makes the epochs keep an export until its author is fenced, instead of publishing it.
 	FeatureWithheldExports = Feature(Version6)

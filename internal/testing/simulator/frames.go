@@ -38,7 +38,7 @@ type pushDelayer struct {
 }
 
 func (d *pushDelayer) HandleFrame(id env.LinkID, frame []byte) {
-	if frame[0] == link.FramePush {
+	if frame[0] == link.FramePush || frame[0] == link.FrameWave {
 		d.heldUntil[id] = d.loop.Now() + d.delay
 	}
 	d.runInOrder(id, func() { d.DialHandler.HandleFrame(id, frame) })

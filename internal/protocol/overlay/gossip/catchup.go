@@ -29,6 +29,8 @@ const (
 	maxQueryWaveCount = 64 + newLinkWaveCount
 	// maxLineageLength limits the missed waves of which an answer lets the host store checkpoints.
 	maxLineageLength = 64
+	// maxLinkCount also covers the links that skip waves.
+	maxLinkCount = 2 * maxLineageLength
 )
 
 // catchUp fetches, page by page, the records by which a peer's ring exceeds a wave that both
@@ -91,8 +93,8 @@ func (c *catchUp) mergeAnswer(state *replica.Replica, l *peerLink, body *Answer)
 	case body.LacksBase:
 		c.lacksBase = true
 		return nil
-	case len(body.Lineage) > maxLineageLength+maxQueryWaveCount:
-		return fmt.Errorf("the answer has %d links of waves, which exceeds the limit of %d", len(body.Lineage), maxLineageLength+maxQueryWaveCount)
+	case len(body.Lineage) > maxLinkCount:
+		return fmt.Errorf("the answer has %d links of waves, which exceeds the limit of %d", len(body.Lineage), maxLinkCount)
 	case body.Next != 0 && body.Next <= c.next:
 		return fmt.Errorf("the answer to a query from offset %d makes no progress", c.next)
 	}
@@ -165,6 +167,7 @@ func describeHead(history *replica.History, l *peerLink, body *Query, included r
 	}
 	if reply.Next == 0 {
 		reply.Lineage = history.ListLineage(head.ID, body.Bases, maxLineageLength)
+		reply.Lineage = reply.Lineage[:min(len(reply.Lineage), maxLinkCount)]
 	}
 	if uncovered, isComplete := history.ListMissing(included.Unite(head.Coverage), l.ID); isComplete {
 		reply.Head = head.ID

@@ -106,6 +106,8 @@ func (r *Replicator) HandleFrame(l *link.Link, kind link.FrameType, body []byte)
 		return link.DecodeAndHandle(source, body, r.tree.handleNotice)
 	case link.FramePush:
 		return link.DecodeAndHandle(source, body, r.pushes.handlePush)
+	case link.FrameWave:
+		return r.pushes.handleWaveFrame(source, body)
 	case link.FrameQuery:
 		return link.DecodeAndHandle(source, body, r.pulls.handleQuery)
 	case link.FrameAnswer:

@@ -246,9 +246,13 @@ func (p *pusher) sendDeltas(l *peerLink) (hasSent bool) {
 	return hasSent
 }
 
-func (p *pusher) sendWave(l *peerLink, body Push) {
+func (p *pusher) sendWave(l *peerLink, header waveHeader, update compact.Update) {
 	l.pacer.recordFrame(p.Environment.Now(), childPace)
-	p.sendPush(l, body)
+	if len(l.unsentDeltas) == 0 && l.Peer.MaxVersion.Supports(replica.FeatureFrequentWaves) {
+		p.links.SendFrame(l.Link, encodeWaveFrame(header, update))
+	} else {
+		p.sendPush(l, Push{Update: update, Wave: new(header)})
+	}
 }
 
 // sendPush adds the link's deltas to body, because its records name hosts by the newest member tables.

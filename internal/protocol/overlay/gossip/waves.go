@@ -203,7 +203,7 @@ func (w *waveRelay) relayWave(wave *replica.Wave, recordCount int) {
 		if l.isChild && l.sentHead != wave.ID {
 			l.sentHead = wave.ID
 			w.Environment.Counters["overlay.records_pushed"] += uint64(recordCount)
-			w.pushes.sendWave(l, Push{Update: wave.Encoded, Wave: &waveHeader{Base: wave.Base, ID: wave.ID, CoveredEnd: l.findCoveredEnd(coveredEnd)}})
+			w.pushes.sendWave(l, waveHeader{Base: wave.Base, ID: wave.ID, CoveredEnd: l.findCoveredEnd(coveredEnd)}, wave.Encoded)
 		}
 	}
 }

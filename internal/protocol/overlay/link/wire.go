@@ -26,6 +26,9 @@ const (
 	FrameTreeNotice
 )
 
+// FrameWave replaces a FramePush with a wave if the peer supports replica.FeatureFrequentWaves. Its body is not CBOR.
+const FrameWave FrameType = 16
+
 // EncodeFrame returns the frame of kind with body.
 func EncodeFrame(kind FrameType, body any) []byte {
 	return append([]byte{kind}, codec.Encode(body)...)
