@@ -20,6 +20,8 @@ const (
 	// earlier ones whose IDs are multiples of sparseDivisor. Those cover about 45 minutes of waves under load.
 	maxCheckpointCount, recentCheckpointCount, sparseCheckpointCount = 2048, 512, 1024
 	sparseDivisor                                                    = 16
+	// maxSampleStep keeps a sample below 62 checkpoints.
+	maxSampleStep = 128
 	// recentDigestCount is the number of the ring's own past digests that a History remembers.
 	recentDigestCount = 256
 )
@@ -154,7 +156,7 @@ func (h *History) Includes(id WaveID) bool {
 // It prefers those that a peer keeps longest.
 func (h *History) SampleCheckpoints() (sample []Checkpoint) {
 	for distance, step := 1, 1; distance <= len(h.checkpoints); distance += step {
-		step = 1 + max(0, distance-24)/4
+		step = min(1+max(0, distance-24)/4, maxSampleStep)
 		index := len(h.checkpoints) - distance
 		selected := h.checkpoints[index]
 		for _, candidate := range slices.Backward(h.checkpoints[max(0, index-step+1) : index+1]) {

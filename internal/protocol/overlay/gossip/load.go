@@ -6,9 +6,8 @@ const (
 	// rateWindow is the time constant of a loadMeter.
 	rateWindow = 2 * time.Second
 	// Up to busyRatePerMember records a second for each member, or minBusyRate in all, the streams have their usual paces.
-	// Above that most hosts are granting, each push would wake a whole path, and all intervals grow with the rate.
+	// Above that most hosts are granting, each push would wake a whole path, and all intervals grow with the square of the rate.
 	busyRatePerMember, minBusyRate = 0.5, 100
-	maxSlowdown                    = 10
 )
 
 // loadMeter holds the moving average of the records that change the ring each second. All hosts compute about the same.
@@ -22,10 +21,11 @@ type loadMeter struct {
 func (m *loadMeter) addRecords(now time.Duration, recordCount, memberCount int) {
 	decay := max(0, 1-float64(now-m.updatedAt)/float64(rateWindow))
 	m.rate, m.updatedAt = decay*m.rate+float64(recordCount)/rateWindow.Seconds(), now
-	m.excess = min(max(1, m.rate/max(minBusyRate, busyRatePerMember*float64(memberCount))), maxSlowdown) - 1
+	ratio := m.rate / max(minBusyRate, busyRatePerMember*float64(memberCount))
+	m.excess = max(0, ratio*ratio-1)
 }
 
-// getSlowdown returns the factor, from 1 to maxSlowdown, for the intervals of pushes and waves.
+// getSlowdown returns the factor, at least 1, for the intervals of pushes and waves.
 func (m *loadMeter) getSlowdown() float64 { return 1 + m.excess }
 
 func (m *loadMeter) isBusy() bool { return m.excess > 0 }

@@ -151,10 +151,7 @@ func (p *pusher) reportEnd(l *peerLink) {
 }
 
 // renewCredit runs after each wave.
-func (p *pusher) renewCredit() {
-	slowdown := p.waves.load.getSlowdown()
-	p.pushCredit = maxPushCredit / (slowdown * slowdown)
-}
+func (p *pusher) renewCredit() { p.pushCredit = maxPushCredit / p.waves.load.getSlowdown() }
 
 // takePace returns the pace of a frame that has just left on l, and charges it to pushCredit.
 func (p *pusher) takePace(l *peerLink) pace {

@@ -162,7 +162,7 @@ func (w *waveRelay) startWave() {
 
 // computeInterval returns the time between two small waves under the present load.
 func (w *waveRelay) computeInterval() time.Duration {
-	return min(time.Duration(w.load.getSlowdown()*float64(WaveInterval)), fullWaveInterval)
+	return time.Duration(min(w.load.getSlowdown()*float64(WaveInterval), float64(fullWaveInterval)))
 }
 
 // selectPace returns the intervals that follow a wave of spanCount spans. Not even a burst may exceed the rate of a thin link.
