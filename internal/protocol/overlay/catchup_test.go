@@ -38,19 +38,25 @@ func TestPullFetchesLittleMoreThanWhatWasMissed(t *testing.T) {
 	}
 }
 
-func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
-	t.Parallel()
+// measureOverloadedRestart stops the hosts that selectHosts returns for 10 s, in an overloaded fleet. It returns the records pulled for each new one.
+func measureOverloadedRestart(t *testing.T, selectHosts func(*fleet) []*host) float64 {
 	f := startCluster(t, 1, fleetCIDR, 20, 10)
 	f.fragmentRing(20_000)
 	f.network.CPUShare = 0.002
-	restarted := f.shuffleHosts()[:7]
+	restarted := selectHosts(f)
 	f.killHosts(restarted...)
 	f.runGrants(400, 10*time.Second)
 	f.startHosts(restarted...)
 	clear(f.counters)
 	f.runGrants(400, 25*time.Second)
 	f.runUntil(2*time.Minute, "convergence", f.isConverged)
-	assert.LessOrEqual(t, f.computePullRatio(), 2.0, "records pulled for each new one")
+	return f.computePullRatio()
+}
+
+func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
+	t.Parallel()
+	ratio := measureOverloadedRestart(t, func(f *fleet) []*host { return f.shuffleDescendants()[:7] })
+	assert.LessOrEqual(t, ratio, 2.0, "records pulled for each new one")
 }
 
 // Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.

@@ -29,6 +29,12 @@ func (f *fleet) pauseOutsideFleet(hosts ...*host) {
 	f.hosts = slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return current.loop.IsPaused() })
 }
 
+// shuffleDescendants returns all hosts but the root, whose loss has other costs.
+func (f *fleet) shuffleDescendants() []*host {
+	root := f.findRoot()
+	return slices.DeleteFunc(f.shuffleHosts(), func(current *host) bool { return current == root })
+}
+
 // listTopParents returns the hosts whose parent is the root, or in another site.
 func (f *fleet) listTopParents() []*host {
 	root := f.findRoot()
@@ -75,8 +81,7 @@ func BenchmarkSpread(b *testing.B) {
 	for _, pausedCount := range []int{0, 18, 150} {
 		runFleetBenchmark(b, fmt.Sprintf("paused=%d", pausedCount), func(f *fleet) map[string]float64 {
 			f.runGrants(grantsPerSecond, 25*time.Second)
-			root := f.findRoot()
-			f.pauseOutsideFleet(slices.DeleteFunc(f.shuffleHosts(), func(current *host) bool { return current == root })[:pausedCount]...)
+			f.pauseOutsideFleet(f.shuffleDescendants()[:pausedCount]...)
 			f.network.ResetTraffic()
 			clear(f.counters)
 			delays := f.measureSpread(func() { f.runGrants(grantsPerSecond, seconds*time.Second) })

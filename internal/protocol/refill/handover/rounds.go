@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// quietTime is how long the ring must be constant before a round. Hosts see a change up to
-	// a wave apart, so each of them then sees it constant for at least 2 s.
-	quietTime = 3 * time.Second
+	// quietTime is how long the ring must be constant before a round. With roundDelay the pauses
+	// last over 4 s, so an observer that needs 2 s for all digests succeeds by its second attempt.
+	quietTime = 3500 * time.Millisecond
 	// roundDelay lets all hosts see the same quiet period before the first ends it.
 	roundDelay = time.Second
 	// maxRoundWait is how long the round of a host whose containers change waits for a quiet period.
