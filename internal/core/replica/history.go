@@ -155,8 +155,8 @@ func (h *History) Includes(id WaveID) bool {
 // SampleCheckpoints returns about 30 of the newest checkpoints, and older ones at exponentially growing distances.
 // It prefers those that a peer keeps longest.
 func (h *History) SampleCheckpoints() (sample []Checkpoint) {
-	for distance, step := 1, 1; distance <= len(h.checkpoints); distance += step {
-		step = min(1+max(0, distance-24)/4, maxSampleStep)
+	for distance := 1; distance <= len(h.checkpoints); {
+		step := min(1+max(0, distance-24)/4, maxSampleStep)
 		index := len(h.checkpoints) - distance
 		selected := h.checkpoints[index]
 		for _, candidate := range slices.Backward(h.checkpoints[max(0, index-step+1) : index+1]) {
@@ -165,7 +165,7 @@ func (h *History) SampleCheckpoints() (sample []Checkpoint) {
 				break
 			}
 		}
-		sample = append(sample, selected)
+		sample, distance = append(sample, selected), distance+step
 	}
 	return sample
 }
