@@ -75,6 +75,18 @@ func TestPausedParentDelaysItsSubtreeByLessThanASecond(t *testing.T) {
 	}
 }
 
+func TestResumedRootDoesNotReplaceItsSuccessor(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 20, 10)
+	former := f.findRoot()
+	f.pauseHosts(former)
+	f.runFor(3 * settleTime)
+	f.healFaults()
+	f.runFor(2 * settleTime)
+	assert.NotEqual(t, former.peer.Name, f.findRoot().peer.Name)
+	assert.LessOrEqual(t, f.measureCopies(), 1.0)
+}
+
 // BenchmarkSpread reports the time until the last running host has a record, after some hosts other than the root have paused.
 func BenchmarkSpread(b *testing.B) {
 	const grantsPerSecond, seconds = 60, 12

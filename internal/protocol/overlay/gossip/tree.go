@@ -44,8 +44,9 @@ const (
 
 // treePath is the path from the root to a site.
 type treePath struct {
-	Root        hostid.Node `cbor:"1,keyasint"`
-	IsSpokeRoot bool        `cbor:"4,keyasint,omitempty"`
+	Root hostid.Node `cbor:"1,keyasint"`
+	// IsSpokeRoot is also set by a root that is demoted.
+	IsSpokeRoot bool `cbor:"4,keyasint,omitempty"`
 	// Distance counts each link from a hub once, and each link from a spoke twice.
 	Distance uint8 `cbor:"5,keyasint,omitempty"`
 }
@@ -102,6 +103,8 @@ type pushTree struct {
 	hasSpokes, isInSpoke bool
 	position             treeNotice
 	updatedAt            time.Duration
+	// isDemoted makes the host rank like one of a spoke; see updateDemotion.
+	isDemoted bool
 	// lostAt is when the host last lost its path.
 	lostAt time.Duration
 	// former is the position that limits the next ones until stretchEnd.
@@ -209,8 +212,9 @@ func (t *pushTree) selectParent() {
 		t.former = t.position
 	}
 	t.hasSpokes, t.isInSpoke = len(layout.Spokes) > 0, !layout.IsHub(t.Self.Site)
+	t.updateDemotion()
 	var parent *peerLink
-	best := treeNotice{treePath: treePath{Root: t.Self.Node, IsSpokeRoot: t.isInSpoke}}
+	best := treeNotice{treePath: treePath{Root: t.Self.Node, IsSpokeRoot: t.isInSpoke || t.isDemoted}}
 	if t.parent != nil {
 		if position, isPossible := t.computePosition(t.parent, layout); isPossible && position.isNearerThan(best) {
 			parent, best = t.parent, position
@@ -245,6 +249,18 @@ func (t *pushTree) selectParent() {
 	if remaining := t.stretchEnd - t.updatedAt; remaining > 0 {
 		t.task.ScheduleWithin(remaining)
 	}
+}
+
+// updateDemotion keeps a host that has resumed from replacing a working root. That would cost an
+// election, and stop the waves until the host has caught up. It competes again once no neighbor has a better root.
+func (t *pushTree) updateDemotion() {
+	hasNotice, hasRoot := false, false
+	for _, l := range t.links.gossipPeers {
+		if notice := l.peerNotice; notice.Root != 0 {
+			hasNotice, hasRoot = true, hasRoot || (!notice.IsSpokeRoot && notice.Root != t.Self.Node)
+		}
+	}
+	t.isDemoted = t.IsResuming() || (t.isDemoted && (hasRoot || !hasNotice))
 }
 
 // awaitSettling reports whether the host keeps a working parent, which offers position, for now.
