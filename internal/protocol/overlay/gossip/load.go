@@ -7,7 +7,7 @@ const (
 	rateWindow = 2 * time.Second
 	// Up to busyRatePerMember records a second for each member, or minBusyRate in all, the streams have their usual paces.
 	// Above that most hosts are granting, each push would wake a whole path, and all intervals grow with the square of the rate.
-	busyRatePerMember, minBusyRate = 0.5, 100
+	busyRatePerMember, minBusyRate = 0.5, 160
 )
 
 // loadMeter holds the moving average of the records that change the ring each second. All hosts compute about the same.

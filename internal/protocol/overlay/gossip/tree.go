@@ -150,8 +150,13 @@ func (t *pushTree) updateTree() {
 			l.sentNotice = notice
 			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, notice))
 		}
+		// A resuming host joins the tree within GraftDelay. Only its parent then needs to pull from it.
+		awaitsPeer := !l.isClassified && l.peerNotice.Depth == maxTreeDepth && l.peerNotice.Root == l.Peer.Node && !t.isDemoted
+		if awaitsPeer {
+			t.scheduleUpdate()
+		}
 		l.isClassified = l.peerNotice.Root != 0
-		isLazy := t.shouldBeLazy(l) && l != t.backup && !l.peerNotice.IsBackupChild
+		isLazy := (t.shouldBeLazy(l) || awaitsPeer) && l != t.backup && !l.peerNotice.IsBackupChild
 		isChild := !isLazy && (l.peerNotice.IsChild || l.peerNotice.IsBackupChild) && !t.isUpstream(l)
 		if isLazy != l.isLazy || isChild != l.isChild {
 			l.isLazy, l.isChild = isLazy, isChild
