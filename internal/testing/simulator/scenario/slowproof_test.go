@@ -1,16 +1,14 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-// Each proof takes proofDelay, while two other hosts pass a static address back and forth.
+// N529. Each proof takes proofDelay, while two other hosts pass a static address back and forth.
 func TestDuplicateBehindASlowLinkIsDisconnectedWhileTheRingChanges(t *testing.T) {
 	const proofDelay, moveInterval = 1700 * time.Millisecond, 200 * time.Millisecond
 	runScript(t, simulator.Options{}, func(s *script) {
@@ -31,15 +29,6 @@ func TestDuplicateBehindASlowLinkIsDisconnectedWhileTheRingChanges(t *testing.T)
 			s.NoError(movers[(move+1)%2].Claim(offset).Wait().Err)
 			s.RunFor(moveInterval)
 		}
-		proofCount := d.owner.Counters["duplicates.proofs_sent"]
-		s.Positive(proofCount)
-		var violation error
-		if !d.loser.Kernel.Disconnected["original"] {
-			violation = fmt.Errorf("both containers are connected after %d proofs", proofCount)
-		}
-		knownbug.ExpectFailure(t, "N529", violation, "both containers are connected")
-
-		s.RunFor(promisedTimeout)
-		s.True(d.loser.Kernel.Disconnected["original"], "a proof must take effect once the ring is constant")
+		s.True(d.loser.Kernel.Disconnected["original"], "both containers are connected after %d proofs", d.owner.Counters["duplicates.proofs_sent"])
 	})
 }
