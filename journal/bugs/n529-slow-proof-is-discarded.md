@@ -1,4 +1,4 @@
-# N529: a duplicate behind a slow link stays connected while the ring changes (open)
+# N529: a duplicate behind a slow link stays connected while the ring changes
 
 **Found by.** A model as tester, with real daemons of commit 6a547762.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each change of the replica calls `claimBack.scheduleRetry`, which sends the next claim within 600 ms. `Resolver.RecordClaim` then advances `claimedAt`, and `HandleProof` accepts only a proof that answers the latest claim. So no proof counts if the round trip and the owner's scan together take longer than that.
 
-**Next.** Keep the time of the first claim for each allocation and ring version, and accept a proof of any claim since. Check that rule in `model/duplicates` first, because a proof that is too old disconnects the only holder. Also retry early only if the claimed address has another owner. No fix has been tried.
+**Fix.** No event repeats a claim within 5 s, unless the lost addresses or their records have changed (`claims/claimback.go`). The rule for proofs is unchanged. [Faster waves](../frequent-waves.md) would have made the bug more frequent.
 
-**Test.** `TestDuplicateBehindASlowLinkIsDisconnectedWhileTheRingChanges` is expected to fail.
+**Cost.** After a heal, a claim that was lost in the split can be repeated up to 5 s later than before. On a changing ring, a proof that takes over 5 s still never counts.
+
+**Test.** `TestDuplicateBehindASlowLinkIsDisconnectedWhileTheRingChanges`, which was the expected failure.
