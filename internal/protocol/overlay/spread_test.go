@@ -65,14 +65,30 @@ func TestPausedParentDelaysItsSubtreeByLessThanASecond(t *testing.T) {
 		delays := f.measureSpread(func() { f.runGrants(50, 3*time.Second) })
 		assert.Less(t, delays[len(delays)-1], time.Second, "seed %d", randomSeed)
 		assert.Positive(t, f.counters["overlay.backup_parents_adopted"])
+		assert.Zero(t, f.counters["overlay.parents_changed"])
 
 		f.hosts = all
 		f.healFaults()
 		f.runGrants(50, gossip.BackupDuration+2*time.Second)
-		assert.Zero(t, f.counters["overlay.parents_changed"])
 		f.runFor(time.Second)
 		assert.LessOrEqual(t, f.measureCopies(), 1.0, "the backup parents must end")
 	}
+}
+
+func TestHostWithoutLazyLinksBypassesItsPausedParentThroughAChild(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 200)
+	f.runGrants(50, time.Second)
+	author := f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool {
+		return current.gossip.GetDepth() == 2 && !slices.ContainsFunc(current.links.Gossip, current.gossip.IsLazyLink)
+	})]
+	parentNode := author.gossip.GetParent().Peer.Node
+	f.pauseOutsideFleet(f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.peer.Node == parentNode })])
+	delays := f.measureSpread(func() {
+		f.writeRecords(author, 1)
+		f.runGrants(50, 2*time.Second)
+	})
+	assert.Less(t, delays[len(delays)-1], 2*time.Second)
 }
 
 func TestResumedRootDoesNotReplaceItsSuccessor(t *testing.T) {

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
@@ -39,6 +40,7 @@ type backupState struct {
 }
 
 func (w *waveRelay) initializeBackup() {
+	w.tree.isIdle = w.isIdle
 	w.idleTask, w.lateTask = env.NewTask(w.Environment, w.handleIdleTimeout), env.NewTask(w.Environment, w.adoptBackup)
 }
 
@@ -48,6 +50,9 @@ func (w *waveRelay) isIdle() bool { return w.Environment.Now() >= w.idleAt }
 func (w *waveRelay) recordWaveArrival() {
 	w.headAt = w.Environment.Now()
 	w.pushes.renewCredit()
+	if w.tree.bypassChild != nil {
+		w.tree.scheduleUpdate()
+	}
 	w.idleAt = w.headAt + 2*w.computeInterval() + idleMargin
 	w.idleTask.Reschedule(w.idleAt - w.headAt)
 }
@@ -57,6 +62,8 @@ func (w *waveRelay) handleIdleTimeout() {
 	for _, l := range w.links.gossipPeers {
 		if l.isLazy {
 			w.pushes.scheduleFlush(l, l.pacer.nextAt)
+		} else if l.peerNotice.HasBackup {
+			w.tree.scheduleUpdate()
 		}
 	}
 }
@@ -109,6 +116,20 @@ func (w *waveRelay) isDuplicateWave(l *peerLink, wave *waveHeader) bool {
 func (w *waveRelay) extendBackup(l *peerLink, wave *waveHeader) {
 	if parent := w.tree.parent; l == w.tree.backup && (parent == nil || (parent.peerHead != wave.Base && parent.peerHead != wave.ID)) {
 		w.tree.backupEnd = w.Environment.Now() + BackupDuration
+	}
+}
+
+// selectBypassChild serves a stalled host without a backup parent, whose other links may all lead to children.
+// It exchanges pushes with one child that has a backup parent, until its own waves arrive again.
+func (t *pushTree) selectBypassChild() {
+	canBypass := func(l *peerLink) bool { return !l.IsClosed && l.peerNotice.HasBackup && l != t.parent }
+	if t.parent == nil || t.backup != nil || !t.isIdle() {
+		t.bypassChild = nil
+	} else if t.bypassChild == nil || !canBypass(t.bypassChild) {
+		t.bypassChild = nil
+		if index := slices.IndexFunc(t.links.gossipPeers, canBypass); index >= 0 {
+			t.bypassChild = t.links.gossipPeers[index]
+		}
 	}
 }
 

@@ -160,7 +160,7 @@ func (p *pusher) takePace(l *peerLink) pace {
 		return lazyPace
 	case l.isChild:
 		return childPace
-	case !p.tree.isUpstream(l):
+	case !p.tree.isUpstream(l) && l != p.tree.bypassChild:
 		return otherPace
 	case p.pushCredit < 1 || (p.tree.isInSpoke && l.Peer.Site != p.Self.Site):
 		return parentPace

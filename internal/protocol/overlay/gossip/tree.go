@@ -70,6 +70,8 @@ type treeNotice struct {
 	IsChild bool `cbor:"3,keyasint,omitempty"`
 	// IsBackupChild means that the receiver is the sender's backup parent.
 	IsBackupChild bool `cbor:"6,keyasint,omitempty"`
+	// HasBackup, with IsChild, means that the sender has a backup parent.
+	HasBackup bool `cbor:"7,keyasint,omitempty"`
 }
 
 func (n treeNotice) isNearerThan(other treeNotice) bool {
@@ -105,6 +107,9 @@ type pushTree struct {
 	updatedAt            time.Duration
 	// isDemoted makes the host rank like one of a spoke; see updateDemotion.
 	isDemoted bool
+	// bypassChild, unless nil, is a child that takes the pushes of this host; see selectBypassChild.
+	bypassChild *peerLink
+	isIdle      func() bool
 	// lostAt is when the host last lost its path.
 	lostAt time.Duration
 	// former is the position that limits the next ones until stretchEnd.
@@ -136,6 +141,7 @@ func (t *pushTree) updateTree() {
 	t.updatedAt = t.Environment.Now()
 	t.selectParent()
 	t.expireBackup()
+	t.selectBypassChild()
 	notice := t.position
 	if t.IsResuming() {
 		// No neighbor selects such a parent, so none waits while this host catches up.
@@ -146,6 +152,7 @@ func (t *pushTree) updateTree() {
 			l.isClassified = true
 			continue
 		}
+		notice.HasBackup = l == t.parent && t.backup != nil
 		if notice.IsChild, notice.IsBackupChild = l == t.parent, l == t.backup; notice != l.sentNotice {
 			l.sentNotice = notice
 			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, notice))
@@ -157,7 +164,7 @@ func (t *pushTree) updateTree() {
 		}
 		l.isClassified = l.peerNotice.Root != 0
 		isLazy := (t.shouldBeLazy(l) || awaitsPeer) && l != t.backup && !l.peerNotice.IsBackupChild
-		isChild := !isLazy && (l.peerNotice.IsChild || l.peerNotice.IsBackupChild) && !t.isUpstream(l)
+		isChild := !isLazy && (l.peerNotice.IsChild || l.peerNotice.IsBackupChild) && !t.isUpstream(l) && l != t.bypassChild
 		if isLazy != l.isLazy || isChild != l.isChild {
 			l.isLazy, l.isChild = isLazy, isChild
 			t.handleRoleChange(l)
