@@ -3,7 +3,9 @@ package simulator
 import (
 	"time"
 
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/overlay/gossip"
 	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/testing/simulator/clock"
 )
@@ -24,7 +26,7 @@ func (f queryFilter) HandleFrame(id env.LinkID, frame []byte) {
 }
 
 // DelayPushes makes the running daemon handle each push and each wave after delay, as if it were
-// overloaded. Every link keeps the order of its frames, and none fails.
+// overloaded. Every link keeps the order of its frames, and none fails. Like an overloaded host, it adopts no backup parent.
 func (h *Host) DelayPushes(delay time.Duration) {
 	h.transport.Handler = &pushDelayer{h.Node.Overlay, h.loop, delay, map[env.LinkID]time.Duration{}}
 }
@@ -40,6 +42,10 @@ type pushDelayer struct {
 func (d *pushDelayer) HandleFrame(id env.LinkID, frame []byte) {
 	if frame[0] == link.FramePush || frame[0] == link.FrameWave {
 		d.heldUntil[id] = d.loop.Now() + d.delay
+	}
+	if summary := new(gossip.Summary); frame[0] == link.FrameSummary && codec.Decode(frame[1:], summary) == nil {
+		summary.OffersWaves = false
+		frame = link.EncodeFrame(link.FrameSummary, summary)
 	}
 	d.runInOrder(id, func() { d.DialHandler.HandleFrame(id, frame) })
 }

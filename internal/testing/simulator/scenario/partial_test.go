@@ -111,6 +111,8 @@ func TestPartialHostConfirmsNoOldDisk(t *testing.T) {
 		image := restored.Disk.CopyImage()
 		s.NoError(b[0].Claim(selectSpan(restored, 0).First).Wait().Err)
 		restored.CutPower()
+		// The repair of the tree needs the queries that addPartialHost makes the members ignore.
+		s.RunFor(settleTime)
 		joiner := s.addPartialHost()
 		s.NoError(joiner.AllocateNext().Wait().Err)
 		s.waitForState(joiner, joiner.ID(), epoch.Active)
