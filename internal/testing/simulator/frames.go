@@ -12,15 +12,21 @@ import (
 
 // IgnoreQueries makes the running daemon answer no pull, as if it were overloaded.
 // Records that it has not pushed then leave it only inside messages.
-func (h *Host) IgnoreQueries() { h.transport.Handler = queryFilter{h.Node.Overlay} }
+func (h *Host) IgnoreQueries() { h.transport.Handler = frameFilter{h.Node.Overlay, link.FrameQuery} }
 
-// AnswerQueries undoes IgnoreQueries.
+// IgnoreAnswers makes the running daemon complete no pull.
+func (h *Host) IgnoreAnswers() { h.transport.Handler = frameFilter{h.Node.Overlay, link.FrameAnswer} }
+
+// AnswerQueries undoes IgnoreQueries and IgnoreAnswers.
 func (h *Host) AnswerQueries() { h.transport.Handler = h.Node.Overlay }
 
-type queryFilter struct{ env.DialHandler }
+type frameFilter struct {
+	env.DialHandler
+	ignored link.FrameType
+}
 
-func (f queryFilter) HandleFrame(id env.LinkID, frame []byte) {
-	if frame[0] != link.FrameQuery {
+func (f frameFilter) HandleFrame(id env.LinkID, frame []byte) {
+	if frame[0] != f.ignored {
 		f.DialHandler.HandleFrame(id, frame)
 	}
 }

@@ -111,13 +111,15 @@ func TestPartialHostConfirmsNoOldDisk(t *testing.T) {
 		image := restored.Disk.CopyImage()
 		s.NoError(b[0].Claim(selectSpan(restored, 0).First).Wait().Err)
 		restored.CutPower()
-		// The repair of the tree needs the queries that addPartialHost makes the members ignore.
-		s.RunFor(settleTime)
 		joiner := s.addPartialHost()
+		// The members need each other's answers to repair their tree.
+		s.answerQueries()
+		joiner.IgnoreAnswers()
 		s.NoError(joiner.AllocateNext().Wait().Err)
 		s.waitForState(joiner, joiner.ID(), epoch.Active)
 		s.RunFor(time.Second)
 		s.Isolate(joiner, restored)
+		joiner.AnswerQueries()
 		s.SetSeeds(joiner)
 		restored.RestoreOldDisk(image)
 		restored.ExcludeFromLedger() // It serves provisionally.
