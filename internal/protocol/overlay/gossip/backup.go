@@ -75,7 +75,7 @@ func (w *waveRelay) handleSummary(l *peerLink, body *Summary) {
 	switch {
 	case w.State.History().Includes(body.Head):
 		w.replyToIdlePeer(l, w.Environment.Now())
-	case body.OffersWaves && w.head != 0 && w.canBeBackup(l) && (!w.lateTask.IsScheduled() || w.headAt > w.missingAt):
+	case body.OffersWaves && !w.load.isBusy() && w.head != 0 && w.canBeBackup(l) && (!w.lateTask.IsScheduled() || w.headAt > w.missingAt):
 		w.candidate, w.missingHead, w.missingAt = l, body.Head, w.Environment.Now()
 		w.lateTask.Reschedule(lateDelay + lateDelayPerDepth*time.Duration(w.tree.position.Depth))
 	}
