@@ -149,6 +149,8 @@ type Network interface {
 	// IsResuming reports whether this process was paused within the last few seconds.
 	// A link that ends meanwhile says nothing about its peer.
 	IsResuming() bool
+	// ComputeReadmissionDelay returns how long a suspended host that has just started should wait before it asks to be admitted again, or 0.
+	ComputeReadmissionDelay() time.Duration
 	// ProbeSeeds contacts every configured seed and calls done exactly once.
 	ProbeSeeds(done func([]SeedResult))
 }

@@ -78,11 +78,14 @@ func (a *admitter) drawFirstRequestDelay() time.Duration {
 	}
 }
 
-// computePostponement returns how long to wait for a running round to admit this host, or 0.
+// computePostponement returns how long to wait for a running round to admit this host, or for the load after a boot to end, or 0.
 func (a *admitter) computePostponement() time.Duration {
 	newest := a.identity.findOwnDomain()
 	if newest == nil || (!a.isInMassJoin() && a.identity.Phase != phaseAdmitted) {
 		return 0
+	}
+	if delay := a.network.ComputeReadmissionDelay(); delay > 0 && a.identity.Phase == phaseAdmitted {
+		return delay + a.drawFirstRequestDelay()
 	}
 	rounds, now := a.domains.getDomain(newest.Domain).scheduler, a.environment.Now()
 	if now >= rounds.roundExpiry || rounds.pollCount > 1 {

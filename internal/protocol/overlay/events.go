@@ -53,7 +53,7 @@ func (o eventHandler) HandleLinkRemoved(l *link.Link, wasNeighbor bool, cause er
 
 func (o eventHandler) HandleLocalPause() {
 	o.gossip.DeferPulls(true, true)
-	o.updateAcceptDelay(o.loadChecks.IsMachineBusy != nil && o.loadChecks.IsMachineBusy())
+	o.updateAcceptDelay(o.isMachineBusy())
 	o.resumeTask.Reschedule(resumeCheckInterval)
 }
 

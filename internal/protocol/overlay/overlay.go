@@ -24,6 +24,8 @@
 package overlay
 
 import (
+	"time"
+
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
@@ -50,6 +52,7 @@ type Overlay struct {
 
 	resumeTask *env.Task
 	loadChecks LoadChecks
+	startedAt  time.Duration
 }
 
 // New returns an overlay that records the changes of state, and is idle until Start.
@@ -74,7 +77,7 @@ func New(environment *env.Environment, transport env.Transport, state *replica.R
 
 // Start begins to dial, as self.
 func (o *Overlay) Start(self messaging.Peer) {
-	o.Self = self
+	o.Self, o.startedAt = self, o.Environment.Now()
 	o.topology.StartDialing()
 }
 

@@ -43,7 +43,7 @@ func (o *Overlay) SetLoadChecks(checks LoadChecks) {
 func (o *Overlay) continueResume() {
 	checks := o.loadChecks
 	hasWaitingRequests := checks.HasWaitingRequests != nil && checks.HasWaitingRequests()
-	isMachineBusy := o.resumeTask.MeasureLateness() >= resumeCheckInterval/50 || (checks.IsMachineBusy != nil && checks.IsMachineBusy())
+	isMachineBusy := o.resumeTask.MeasureLateness() >= resumeCheckInterval/50 || o.isMachineBusy()
 	o.gossip.DeferPulls(o.IsResuming() && (hasWaitingRequests || isMachineBusy), hasWaitingRequests)
 	o.updateAcceptDelay(o.gossip.ArePullsDeferred())
 	o.gossip.SchedulePulls()
@@ -66,6 +66,20 @@ func (o *Overlay) computeGossipDelay() time.Duration {
 		return 0
 	}
 	return max(0, maxGossipDelay-elapsed)
+}
+
+// ComputeReadmissionDelay implements messaging.Network. Hosts often boot as others resume. On saturated
+// machines, the round that a re-admission causes would delay the exports for which the starts of those wait.
+func (o *Overlay) ComputeReadmissionDelay() time.Duration {
+	delay := o.startedAt + maxGossipDelay - o.Environment.Now()
+	if delay <= 0 || o.State.CountMembers() < minGossipDelayMemberCount || !o.isMachineBusy() {
+		return 0
+	}
+	return delay
+}
+
+func (o *Overlay) isMachineBusy() bool {
+	return o.loadChecks.IsMachineBusy != nil && o.loadChecks.IsMachineBusy()
 }
 
 func (o *Overlay) measureTimeSincePause() time.Duration {

@@ -95,3 +95,28 @@ func TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N472", violation, "at least 4 hops")
 }
+
+func TestSuspendedHostThatStartsOnABusyMachinePostponesItsReadmissionAndItsReserve(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		cluster, _, others := startWithMatchmakers(t, "10.32.0.0/18", 70)
+		host := others[0]
+		host.Crash()
+		cluster.RunFor(20 * time.Second)
+		host.Config.IsMachineBusy = func() bool { return isBusy }
+		host.Start()
+		cluster.RunFor(500 * time.Millisecond)
+		require.Equal(t, !isBusy, host.Node.Membership.IsEligible())
+		if isBusy {
+			orderCount := host.Counters["refill.requests_sent"]
+			host.RunOnLoop("hold all free addresses", func() {
+				host.Node.Allocator.SetDeferred(slices.Collect(host.Node.Allocator.CopySpace().Owned.Spans()))
+			})
+			cluster.RunFor(800 * time.Millisecond)
+			require.False(t, host.Node.Membership.IsEligible())
+			require.Equal(t, orderCount, host.Counters["refill.requests_sent"])
+			cluster.RunFor(300 * time.Millisecond)
+			require.True(t, host.Node.Membership.IsEligible())
+			require.Greater(t, host.Counters["refill.requests_sent"], orderCount)
+		}
+	}
+}
