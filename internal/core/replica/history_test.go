@@ -76,13 +76,13 @@ func TestPulledWaveDoesNotCoverThePeersUncoveredSpans(t *testing.T) {
 	state := createReplica(t, env.NewLog(new(memoryLog)))
 	mergeWave(t, state, 0, 10, state.History().End())
 	pulled := slices.Concat(createGrantAt(20), createGrantAt(50))
-	merged, err := state.MergePulledRecords(pulled, []block.Span{pulled[1].Span}, 1)
+	merged, err := state.MergePulledRecords(pulled, compact.Update{}, []block.Span{pulled[1].Span}, 1)
 	require.NoError(t, err)
 	state.RecordPulledWave(20, []replica.WaveLink{{Base: 10, ID: 20}}, merged)
 	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 20))
 
 	// A span in which the pull changes nothing stays covered.
-	merged, err = state.MergePulledRecords(pulled[:1], []block.Span{pulled[0].Span}, 1)
+	merged, err = state.MergePulledRecords(pulled[:1], compact.Update{}, []block.Span{pulled[0].Span}, 1)
 	require.NoError(t, err)
 	state.RecordPulledWave(30, []replica.WaveLink{{Base: 20, ID: 30}}, merged)
 	require.Equal(t, []block.Offset{50}, listUncovered(t, state, 30))
@@ -115,7 +115,7 @@ func TestPullsAndWavesKeepTheCoverageOfTheirBases(t *testing.T) {
 	mergeWave(t, state, 0, 10, state.History().End())
 	require.NoError(t, state.WriteRecords(createGrantAt(50)))
 	for _, id := range []replica.WaveID{20, 30} {
-		merged, err := state.MergePulledRecords(createGrantAt(block.Offset(id)), nil, 1)
+		merged, err := state.MergePulledRecords(createGrantAt(block.Offset(id)), compact.Update{}, nil, 1)
 		require.NoError(t, err)
 		state.RecordPulledWave(id, []replica.WaveLink{{Base: id - 10, ID: id - 5}, {Base: id - 5, ID: id}}, merged)
 	}

@@ -69,14 +69,14 @@ func (r *Replica) RecordOwnWave(wave Wave) {
 }
 
 // MergePulledRecords is MergeRecords for records that, outside the spans uncovered, are in some wave.
-// It returns what that wave covers. It modifies uncovered.
-func (r *Replica) MergePulledRecords(records ring.Records, uncovered []block.Span, source env.LinkID) (Coverage, error) {
+// It returns what that wave covers. It modifies uncovered. page is the encoding of records, or zero.
+func (r *Replica) MergePulledRecords(records ring.Records, page compact.Update, uncovered []block.Span, source env.LinkID) (Coverage, error) {
 	if err := r.checkRecords(records); err != nil {
 		return Coverage{}, err
 	}
 	result := r.ring.Merge(records...)
 	uncovered = JoinSpans(uncovered)
-	var inWave, beyondWave ring.Records
+	inWave, beyondWave := make(ring.Records, 0, len(result.Changed)), ring.Records(nil)
 	for _, changed := range result.Changed {
 		index := sort.Search(len(uncovered), func(index int) bool { return uncovered[index].End > changed.First })
 		if index < len(uncovered) && uncovered[index].First < changed.End {
@@ -87,7 +87,11 @@ func (r *Replica) MergePulledRecords(records ring.Records, uncovered []block.Spa
 	}
 	covered := r.history.addRecords(inWave, source, r.ring.Digest())
 	r.history.addRecords(beyondWave, source, r.ring.Digest())
-	r.appendRecords(result.Changed, r.log.Append)
+	if page.Batch != nil && r.Supports(FeatureWaves) && len(result.Changed) >= len(records)/2 && page.IsDecodable(r.findNewestEpoch) {
+		r.log.Append(entryCompactRecords, codec.Encode(page))
+	} else {
+		r.appendRecords(result.Changed, r.log.Append)
+	}
 	r.reportMerge(result, source)
 	return covered, nil
 }

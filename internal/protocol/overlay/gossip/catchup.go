@@ -113,7 +113,7 @@ func (c *catchUp) mergeAnswer(state *replica.Replica, l *peerLink, body *Answer)
 	if c.next == 0 {
 		c.head = body.Head
 	}
-	merged, err := state.MergePulledRecords(body.Ring.Records, body.Uncovered, l.ID)
+	merged, err := state.MergePulledRecords(body.Ring.Records, body.Page, body.Uncovered, l.ID)
 	if err != nil {
 		return err
 	}
