@@ -20,8 +20,8 @@ func TestJoinerOfALargeSiteDialsAheadOfItsAdmission(t *testing.T) {
 		s.waitUntil("the joiner is admitted", joiner.IsServing)
 		s.True(joiner.Node.Replica.IsPartial())
 		s.Positive(joiner.Counters["overlay.standing_dials"], "the matchmakers' dials have waited for the admission")
-		s.NoError(joiner.AllocateNext().Wait().Err)
 		s.Zero(joiner.Counters["overlay.direct_dials"], "the admission has waited for a dial")
+		s.NoError(joiner.AllocateNext().Wait().Err)
 		s.waitUntil("the joiner has the ring", func() bool { return !joiner.Node.Replica.IsPartial() })
 	}
 }
