@@ -6,6 +6,8 @@
 
 **Cause.** The last addresses arrive one or two at a time, about 50 to 130 ms apart, and a typical run already needs 1.1 s. Our guess is that each donor withholds a part of what it has left, so that each further part costs another export.
 
+**Since [the changes to orders](../order-to-grant.md),** the burst takes 1.01 s instead of 1.10 s at the median, and none of 1,000 seeds refuses at a round trip of 50 ms. That is only a margin: at 80 ms the fifth seed does, so the test now uses that.
+
 **Next.** Let a donor withhold nothing from an order whose requests have waited for over half of their deadline.
 
 **Test.** `TestBurstOnADepotGetsEveryFreeAddress`, an expected failure that searches for a failing seed.

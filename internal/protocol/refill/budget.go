@@ -16,6 +16,8 @@ const (
 	// limits the timeout of an order, unless grants take even longer.
 	exportTimeout   = 350 * time.Millisecond
 	maxTimeoutScore = 8
+	// maxLocalOrderCount limits the orders that wait for a grant. Repeated timeouts halve it.
+	maxLocalOrderCount = 4
 	// After a matchmaker has accepted an order, the host waits retryRoundTripCount of its round trips before a retry.
 	retryRoundTripCount = 8
 )
@@ -55,6 +57,14 @@ func (b *retryBudget) computeTimeout(isExport bool) time.Duration {
 		return timeout
 	}
 	return timeout + b.excessLatency
+}
+
+// computeOrderLimit returns how many orders may wait for a grant.
+func (b *retryBudget) computeOrderLimit() int {
+	if b.timeoutScore > 1 {
+		return maxLocalOrderCount / 2
+	}
+	return maxLocalOrderCount
 }
 
 // recordTimeout counts an order less if its matchmaker has answered. A paused donor

@@ -67,8 +67,12 @@ func TestReplacementsDoNotEmptyAPoorerSite(t *testing.T) {
 		}
 		return count
 	}
-	for _, host := range largeSite {
-		require.Equal(t, 100, host.AllocateMany(100))
+	// A burst would drain random small sites, which could then take addresses without any deferral.
+	for range 100 {
+		for _, host := range largeSite {
+			require.Equal(t, 1, host.AllocateMany(1))
+		}
+		cluster.RunFor(time.Second)
 	}
 	cluster.RunFor(time.Minute)
 	initialCount := countLargeSiteFree()

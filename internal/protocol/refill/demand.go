@@ -64,7 +64,15 @@ func (s *startRates) addSample(elapsed time.Duration, count uint64) {
 }
 
 // predictCount returns the allocations to expect within horizon at the burst rate.
-func (s *startRates) predictCount(horizon time.Duration) int { return int(s.burst * horizon.Seconds()) }
+func (s *startRates) predictCount(horizon time.Duration) int {
+	return int(s.computeBurstRate() * horizon.Seconds())
+}
+
+// computeBurstRate omits the weight of one start, which is no evidence of a burst.
+func (s *startRates) computeBurstRate() float64 { return max(0, s.burst-1/burstWindow.Seconds()) }
+
+// isActive reports whether the host has had a start within a few times burstWindow.
+func (s *startRates) isActive() bool { return s.burst >= 1 }
 
 // predictUrgentCount returns the allocations to expect within urgentLeadTime, or within minOrderInterval after one batch of starts.
 func (s *startRates) predictUrgentCount() int {
@@ -96,9 +104,10 @@ type shortage struct {
 
 // demand sizes the host's reserve and its orders, from its start rate and its site's free space.
 type demand struct {
-	host   *transfer.Host
-	sender *transfer.Sender
-	budget *retryBudget
+	host     *transfer.Host
+	sender   *transfer.Sender
+	budget   *retryBudget
+	election *election
 	// pool is nil for the default pool.
 	pool *poolRole
 	// sites are the last totals that a matchmaker has sent.
@@ -115,6 +124,8 @@ type demand struct {
 	heldCount, delayedCount int
 	// recentReleaseCount decays with turnoverWindow.
 	recentReleaseCount float64
+	// suspectsCutUntil is RequestTimeout after the last order that has told the host of silent donors.
+	suspectsCutUntil time.Duration
 }
 
 // sampleRate samples the start rate, and returns the count of free addresses that are neither pinned nor deferred.
@@ -174,11 +185,9 @@ func (d *demand) computeLowWatermark() int {
 		return 0
 	}
 	mean, rates := d.estimateMeanFree(), d.rates
-	// With under two free addresses per host, an idle host's reserve would only move them around.
-	reserve := min(max(mean/6, 1), mean/2, maxReserve)
+	reserve, activeReserve := d.computeIdleReserve(mean), d.computeActiveReserve(mean)
 	// One batch of starts measures as a high rate, so only their count justifies more than the mean.
-	burstReserve := min(rates.burst*burstLeadTime.Seconds(), maxBurstWatermark, maxBurstRatio*mean, max(mean, float64(rates.countRecent())))
-	activeReserve := min(rates.sustained*sustainedWindow.Seconds(), maxActiveReserve, 4*mean)
+	burstReserve := min(rates.computeBurstRate()*burstLeadTime.Seconds(), maxBurstWatermark, maxBurstRatio*mean, max(mean, float64(rates.countRecent())))
 	stallReserve := min(min(rates.burst, rates.sustained)*stallLeadTime.Seconds(), maxStallWatermark, mean/2)
 	if rates.lastSecond*stallLeadTime.Seconds() > 2*maxStallWatermark {
 		// The reserve could not cover half of a stall, and would only use up the site's large CIDRs.
@@ -189,7 +198,7 @@ func (d *demand) computeLowWatermark() int {
 	slowGrantMargin := min(rates.sustained*slowGrantLeadCount*d.budget.excessLatency.Seconds(), mean)
 	// A start normally takes a deferred address instead of waiting for a grant, so their replacements must come ahead of demand.
 	replacementReserve := min(float64(d.deferredCount), maxStallWatermark, mean)
-	turnoverMargin := min(turnoverShare*d.recentReleaseCount, float64(d.delayedCount), 2*mean, maxReserve)
+	turnoverMargin := min(turnoverShare*d.recentReleaseCount, float64(d.delayedCount), 2*d.estimateSurplusMean(), maxReserve)
 	return int(max(reserve, replacementReserve, burstReserve, activeReserve, stallReserve, roundTripReserve) + slowGrantMargin + turnoverMargin)
 }
 
@@ -201,7 +210,7 @@ func (d *demand) CountRetained() int {
 		return 0
 	}
 	lowWatermark := d.computeLowWatermark()
-	margin := max(lowWatermark/4, min(int(d.estimateMeanFree()/2), minRetainedMargin*min(lowWatermark, 1)))
+	margin := max(lowWatermark/4, min(int(d.estimateSurplusMean()/2), minRetainedMargin*min(lowWatermark, 1)))
 	if d.pool != nil && d.usesPool() {
 		// A matchmaker collects the addresses of a host that retains none.
 		lowWatermark = max(lowWatermark, 1)
@@ -221,7 +230,7 @@ func (d *demand) countWithheld(freeCount int) int {
 // large grants cost less gossip and fewer ranges than many small ones, but a
 // host that asks for much more than the mean starves its peers.
 func (d *demand) computeExtraCount() int {
-	mean := int(d.estimateMeanFree())
+	mean := int(d.estimateSurplusMean())
 	idleCount := min(mean/2, maxIdleRequestCount, max(int(d.host.ViewSpace().Size()/256), maxReserve))
 	// Past starts are highest when a burst ends, so they lift a host only to the mean.
 	recentCount := min(d.rates.countRecent(), mean-d.computeLowWatermark())
@@ -249,7 +258,7 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 		urgentWatermark = d.rates.predictCount(burstLeadTime)
 	}
 	urgentWatermark = min(urgentWatermark, lowWatermark/2)
-	if lowWatermark > 0 && d.rates.predictCount(time.Second) > 0 {
+	if lowWatermark > 0 && d.rates.isActive() {
 		urgentWatermark = max(urgentWatermark, 1)
 	}
 	urgentCount := queuedCount + urgentWatermark - freeCount
@@ -276,8 +285,10 @@ func (d *demand) measureShortage(waiterCount int, longestWait time.Duration) sho
 func (d *demand) predictNextChange() time.Duration {
 	counts := d.host.ViewSpace().Counts()
 	switch {
-	case d.rates.predictCount(time.Second) > 0:
+	case d.rates.isActive():
 		return d.host.Now() + 2*burstWindow
+	case d.host.Now() < d.suspectsCutUntil:
+		return d.suspectsCutUntil
 	case (counts.IsUnscanned && counts.Gated > 0) || counts.Unsearched > 0 || counts.Ready+counts.Pinned+counts.Deferred < counts.Free || d.rates.countRecent() > 0:
 		return d.host.Now() + sustainedWindow/2
 	}

@@ -153,6 +153,7 @@ func (d *donor) handleOrder(received order, own *reporter, reply func(result)) {
 
 // fillOrder settles all of received, with as many addresses as the host can give.
 func (d *donor) fillOrder(received order, reply func(result)) {
+	d.demand.recordOrder(received)
 	space := d.copySpace(received.Spans)
 	if received.SparesPins {
 		space.Pinned.Clear()

@@ -115,7 +115,7 @@ func TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut(t *testing.T) {
 	var violation error
 	for seed := uint64(0); seed < maxSeedCount && violation == nil; seed++ {
 		cluster := simulator.NewForTest(t, simulator.Options{
-			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: 40 * time.Millisecond,
+			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: 50 * time.Millisecond,
 		})
 		hubHosts, recipient, donor := cluster.AddHosts("a", 1), cluster.AddHost("b"), cluster.AddHost("c")
 		cluster.Bootstrap()

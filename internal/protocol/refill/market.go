@@ -45,7 +45,7 @@ func newMarket(host *transfer.Host, sender *transfer.Sender, timeouts *Timeouts,
 	m.updateTask = env.NewTask(host, m.reconcileSpace)
 	m.waiters, m.calls = newWaiterQueue(host, timeouts, nil), newCallTable(host)
 	budget := &retryBudget{}
-	m.demand = &demand{host: host, sender: sender, budget: budget, observedAt: host.Now()}
+	m.demand = &demand{host: host, sender: sender, budget: budget, election: shared.election, observedAt: host.Now()}
 	m.limit = &syncLimit{demand: m.demand, handleSyncEnd: m.scheduleUpdate}
 	m.donor = &donor{host: host, sender: sender, demand: m.demand, handleTransferEnd: m.scheduleUpdate}
 	m.reporter = newReporter(host, shared.matchmakerLinks, scopeHost, hostTiming, m.donor.buildInventory)
@@ -53,7 +53,7 @@ func newMarket(host *transfer.Host, sender *transfer.Sender, timeouts *Timeouts,
 	m.exchange = newTotalsExchange(shared, m.matchmaker)
 	m.balancer = newBalancer(m.exchange, m.matchmaker)
 	m.requester = newRequester(m, m.matchmaker, budget, nil)
-	m.donor.handleReserveTaken = m.requester.postponeReserve
+	m.donor.handleReserveTaken, m.exchange.handleSpare = m.requester.postponeReserve, m.requester.refillStock
 	m.registerHandlers()
 	return m
 }

@@ -49,7 +49,10 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		// The rest of a required count does not justify an export.
 		rest.IsLocal = requested.IsLocal || (isMostlyMatched && rest.UrgentCount == 0)
-		selected, count, class := m.sources.selectSource(rest, m.excluded)
+		selected, count, class := m.selectOwnStock(rest), rest.UrgentCount, 0
+		if selected == nil {
+			selected, count, class = m.sources.selectSource(rest, m.excluded)
+		}
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 {
 			rest.SparesPins = rest.SparesPins || m.sources.awaitsOtherSite()

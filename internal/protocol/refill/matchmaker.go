@@ -57,6 +57,7 @@ func (m *matchmaker) handleLocalOrder(received order, handle func(result) error)
 }
 
 func (m *matchmaker) handleOrder(received order, reply func(result)) {
+	m.local.demand.recordOrder(received)
 	switch {
 	case received.Count == 0:
 		reply(result{})

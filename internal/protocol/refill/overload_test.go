@@ -97,7 +97,8 @@ func countDuringSlowGrant(t *testing.T, replyDelay, grantDelay time.Duration) ma
 	host, donor := others[0], others[1]
 	fillEvenly(t, cluster)
 	cluster.RunFor(time.Minute)
-	donor.ReleaseAll()
+	// With more free addresses in the site, the host would order a reserve.
+	releaseContainers(donor, 5)
 	cluster.RunFor(2 * time.Second)
 	require.Zero(t, refilltest.CountFree(host))
 	cluster.InterceptMessage = func(message *simulator.Message) {

@@ -85,7 +85,7 @@ func (p *publisher) publishInventories() {
 	}
 	p.dueAt = min(p.dueAt, now+p.timing.maxDelay)
 	sendAt := min(p.dueAt, p.changedAt+p.timing.quietTime)
-	if !p.isOutdated && now < sendAt && slices.EqualFunc(current, p.sent, inventory.isCloseTo) {
+	if !p.isOutdated && now < sendAt && slices.EqualFunc(current, p.sent, p.isSmallChange) {
 		p.task.ScheduleWithin(sendAt - now)
 		return
 	}
@@ -102,7 +102,7 @@ func (p *publisher) scheduleRepeat(delay time.Duration) {
 // buildForOne returns the current inventories, for a message to a single recipient.
 func (p *publisher) buildForOne() []inventory {
 	current := p.buildInventories()
-	if !slices.EqualFunc(current, p.sent, inventory.isCloseTo) {
+	if !slices.EqualFunc(current, p.sent, p.isSmallChange) {
 		p.isOutdated = true
 		p.task.ScheduleWithin(max(0, p.allowedAt-p.host.Now()))
 	}

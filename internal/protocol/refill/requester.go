@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,9 +12,8 @@ import (
 )
 
 const (
-	// maxLocalOrderCount limits the orders that wait for a grant, and maxOrderCount all orders.
-	maxLocalOrderCount = 4
-	maxOrderCount      = 6
+	// maxOrderCount limits the orders on which a host relies.
+	maxOrderCount = 6
 	// spreadCount is the number of donors that share an order while some are silent.
 	spreadCount = 4
 	// After maxFailureCount consecutive orders without a grant, a host without urgent
@@ -94,6 +94,8 @@ type requester struct {
 	retryCreatedCount uint64
 	// isLastResort means that a request has waited long enough to take a pinned address.
 	isLastResort bool
+	// hasBackupOrder means that the current queue of requests has had its backup order.
+	hasBackupOrder bool
 	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since, or may.
 	exhaustedAt time.Duration
 	// localRetryAt delays the orders that repeat a pending export inside the site.
@@ -125,6 +127,10 @@ func (r *requester) resumeOrders() { r.needsEvent = false }
 
 // postponeReserve follows a grant of reserved addresses. isLast means that the host's next start would wait.
 func (r *requester) postponeReserve(isLast bool) {
+	if r.demand.computeStockCount() > 0 {
+		// A stock exists to be taken.
+		return
+	}
 	delay := reserveRetryDelay
 	if isLast {
 		// The addresses that it has released are gone, so they need no margin.
@@ -134,9 +140,10 @@ func (r *requester) postponeReserve(isLast bool) {
 	r.delayOrders(r.host.AddJitter(delay))
 }
 
-// delayOrders delays the orders that are not urgent, but only until the host's starts have used a quarter of its free addresses.
+// delayOrders delays the orders that are not urgent, but only until the host's starts have used a quarter of its free addresses,
+// and number at least failureCount.
 func (r *requester) delayOrders(delay time.Duration) {
-	r.retryAt, r.retryCreatedCount = max(r.retryAt, r.host.Now()+delay), r.lastCreatedCount+uint64(r.lastFreeCount/4)+1
+	r.retryAt, r.retryCreatedCount = max(r.retryAt, r.host.Now()+delay), r.lastCreatedCount+uint64(max(r.lastFreeCount/4+1, r.failureCount))
 }
 
 // requestSpace sends the orders that need requires, if any. It returns the loop
@@ -165,6 +172,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 			nextAt = min(nextAt, r.sendDueOrder(need))
 		}
 	}
+	r.sendBackupOrder(need.waiterCount)
 	for _, pending := range r.orders {
 		nextAt = min(nextAt, r.computeExpiry(pending))
 	}
@@ -326,7 +334,7 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	matchmaker, sendAt := r.selectMatchmaker(), r.retryAt
 	allowedAt := r.probe.computeSendTime(sized, slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return sent.countAwaited() > 0 }))
 	switch {
-	case sized.Count == 0 || localOrderCount >= maxLocalOrderCount || (sized.UrgentCount == 0 && r.needsEvent):
+	case sized.Count == 0 || localOrderCount >= r.budget.computeOrderLimit() || (sized.UrgentCount == 0 && r.needsEvent):
 		return env.DistantFuture
 	case r.pool.mustYield(need):
 		return r.host.Now() + minOrderTimeout
@@ -349,6 +357,11 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	if !r.allowOrder(sized) {
 		return env.DistantFuture
 	}
+	r.sendOrder(matchmaker, sized)
+	return env.DistantFuture
+}
+
+func (r *requester) sendOrder(matchmaker hostid.Node, sized order) {
 	pending := r.addOrder(matchmaker, sized)
 	sized.Scope, sized.Spans = scopeFleet, r.spans
 	if r.hasSilentDonors {
@@ -360,7 +373,6 @@ func (r *requester) sendDueOrder(need shortage) time.Duration {
 	} else {
 		r.calls.sendOrder(matchmaker, sized, handleResult)
 	}
-	return env.DistantFuture
 }
 
 func (r *requester) allowOrder(sized order) bool {
@@ -384,6 +396,13 @@ func (r *requester) addOrder(matchmaker hostid.Node, sized order) *sentOrder {
 
 // expireOrders stops relying on the parts whose timeout has passed. A late grant still counts.
 func (r *requester) expireOrders(timerDelay time.Duration) {
+	// Orders that time out together lengthen the timeout once, and not for each other.
+	var expired *sentOrder
+	defer func() {
+		if expired != nil {
+			r.budget.recordTimeout(expired.isAnswered)
+		}
+	}()
 	for _, pending := range r.orders {
 		overdue := r.host.Now() - r.computeExpiry(pending)
 		if overdue < 0 {
@@ -396,7 +415,7 @@ func (r *requester) expireOrders(timerDelay time.Duration) {
 		}
 		r.host.Counters.Increment("refill.requests_timed_out")
 		if pending.awaitsGrant() {
-			r.budget.recordTimeout(pending.isAnswered)
+			expired = cmp.Or(expired, pending)
 			r.hasSilentDonors = r.hasSilentDonors || pending.isAnswered
 		}
 		if !pending.isAnswered && pending.matchmaker != r.topology.self {

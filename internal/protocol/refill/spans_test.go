@@ -58,7 +58,7 @@ func TestStartRatesDoNotDependOnTheSamplingInterval(t *testing.T) {
 		fine.addSample(2*time.Millisecond, 1)
 	}
 	coarse.addSample(200*time.Millisecond, 100)
-	require.Equal(t, 432, coarse.predictCount(time.Second))
+	require.Equal(t, 422, coarse.predictCount(time.Second))
 	require.InDelta(t, coarse.burst, fine.burst, 0.01)
 	coarse.addSample(time.Minute, 0)
 	require.Zero(t, coarse.predictCount(time.Second)+coarse.countRecent())

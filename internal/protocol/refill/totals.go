@@ -24,6 +24,8 @@ type totalsExchange struct {
 	group, site, fleet *publisher
 	// informed holds the peers and counterparts of the election that have got a first sum, by scope.
 	informed [scopeFleet][]hostid.Node
+	// handleSpare runs after a host has reported spare addresses.
+	handleSpare func()
 }
 
 func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
@@ -183,6 +185,9 @@ func (e *totalsExchange) storeReport(described scope, node hostid.Node, current 
 	known := table.findSource(node)
 	isFirst := known == nil || !known.isReporting()
 	table.storeInventory(node, current)
+	if described == scopeHost && current.Spare[0] > 0 {
+		e.handleSpare()
+	}
 	if isFirst || needsTotals {
 		e.sendFirstSum(described, node)
 	}

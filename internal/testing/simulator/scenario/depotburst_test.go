@@ -12,13 +12,13 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
-// About one seed in 75 shows the bug, so the test searches for one and survives a change of timing.
+// The round trip between sites is 80 ms. The test searches for one and survives a change of timing.
 func TestBurstOnADepotGetsEveryFreeAddress(t *testing.T) {
 	t.Parallel()
 	const usableCount, maxSeedCount = 2045, 1000
 	var violation error
 	for seed := uint64(0); seed < maxSeedCount && violation == nil; seed++ {
-		cluster := simulator.NewForTest(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/21", IsLarge: true})
+		cluster := simulator.NewForTest(t, simulator.Options{Seed: seed, CIDR: "10.32.0.0/21", IsLarge: true, InterSiteDelay: 40 * time.Millisecond})
 		for _, site := range []string{"a", "b", "c"} {
 			cluster.AddHosts(site, 3)
 		}
