@@ -11,6 +11,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Why records, joins and reboots were slow among 16,000 daemons](record-spread-at-16000-hosts.md)
 - [What starves among 16,000 daemons, and what a move costs](cost-of-a-move.md)
 - [A mass join among 16,000 hosts](mass-join.md)
+- [A joiner serves before it has the ring](joiner-before-the-ring.md)
 - [One daemon in a fleet of 16,000](large-fleet-daemon.md)
 - [Rounds and exports in a site of 5,000 hosts](large-site.md)
 - [Many small sites on thin links](hubs-and-spokes.md)

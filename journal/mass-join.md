@@ -74,6 +74,8 @@ All figures are simulated unless they say otherwise. `BenchmarkMassJoin` runs ov
 
 ## What remains
 
+A joiner now [serves before it has the ring](joiner-before-the-ring.md).
+
 - A joiner with the least node ID still becomes the root, which causes one election in about one mass join of 11.
 - A host that is behind a recent joiner's first wave fetches the whole ring from it, because the joiner knows nothing of what older waves cover. About 30% of the sampled joiners of the large run fetched the ring more than once.
 - The pages are sequential, so the supplier and the joiner never work at the same time.

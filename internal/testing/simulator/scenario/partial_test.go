@@ -8,7 +8,10 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/runtime/routes"
+	"ringlet/internal/runtime/routes/feed"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -87,6 +90,20 @@ func TestJoinerStaysPartialAfterACrashAtAnyPointOfItsFetch(t *testing.T) {
 			s.False(lacksOwners(crashed))
 			s.NoError(crashed.Leave().Wait().Err)
 		}
+	})
+}
+
+func TestPartialHostInstallsRoutesOnlyOnceItHasTheRing(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, _, _ []*host) {
+		joiner := s.addPartialHost()
+		s.NoError(joiner.AllocateNext().Wait().Err)
+		changes := feed.New(joiner.NewEnvironment(), joiner.Node)
+		partial := changes.DescribeOwnership(routes.Config{}, routes.Query{}, false)
+		s.False(partial.IsKnown)
+		s.answerQueries()
+		s.waitUntil("the joiner has the ring", func() bool { return !joiner.Node.Replica.IsPartial() })
+		s.True(wakeup.IsClosed(partial.LocalChange))
+		s.True(changes.DescribeOwnership(routes.Config{}, routes.Query{}, false).IsKnown)
 	})
 }
 
