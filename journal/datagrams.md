@@ -44,8 +44,14 @@ Real daemons: 100 on 3 cores, in sites of 80 and 20, with 225 moves inside the l
 | | 0.65; 1.6 | 8.4; 84 | 32; 134 |
 | | 1.01; 4.9 | 12.4; 132 | 48; 247 |
 | | 0.88; 4.6 | 11.8; 172 | 49; 321 |
+| 6a547762, a later series | 0.60; 2.9 | 15.9; 42 | 58; 89 |
+| | 0.60; 2.4 | 16.5; 36 | 57; 102 |
+| | 0.62; 3.5 | 16.4; 58 | 60; 119 |
+| d4f9256c, which also has faster waves | 0.68; 3.1 | 9.7; 36 | 37; 97 |
+| | 0.66; 2.4 | 8.9; 46 | 35; 111 |
+| | 0.62; 2.3 | 8.0; 31 | 33; 79 |
 
-So a move takes 1.6 to 2.1 times its limit in these runs, and took 3.1 to 3.9 times. **The p99 is worse in three of the four pairs.** In the run that we read, the slow moves came in the same 200 ms of each second, as waves do. We did not trace them further. These pairs differ in much else, so the next table has one commit with and without datagrams, and its data on a tmpfs. There, the tail is better too.
+So a move takes 1.6 to 2.1 times its limit in these runs, and took 3.1 to 3.9 times. With the nominal round trip of 2 ms, the later series would be at 2.5 to 2.9. **In the first series, the p99 is worse in three of the four pairs.** In the run that we read, the slow moves came in the same 200 ms of each second, as waves then did. We did not trace them further, and the later series does not have them. These pairs differ in much else, so the next table has one commit with and without datagrams, and its data on a tmpfs. There, the tail is better too.
 
 | 72c02537, two runs each | Without | With |
 |---|---|---|
@@ -56,6 +62,10 @@ So a move takes 1.6 to 2.1 times its limit in these runs, and took 3.1 to 3.9 ti
 | CPU per daemon, % of a core | 0.76, 0.75 | 0.73, 0.63 |
 
 The proxy accepts a connection at once, so between sites a dial there beats the acknowledgement. On a real network it follows 10 ms later. The same addresses move, so the CIDRs per host do not change.
+
+## Under faults
+
+The preset `faults` on 3 cores, on d4f9256c, sent 1,110 datagrams and had no duplicate, loss or leak. It had no moves. It failed `refusal`, with 133 needless refusals and 177 slow ones, of up to 3 s; the example of the former names a late event loop. Commit 4c475138 failed it too on the same trace, with 368 needless ones, so the cores were probably saturated. The simulator's schedules lose none, 30% or all of the datagrams, and half of them replay datagrams. 2,000 passed, from seed 832000000.
 
 ## Costs
 
@@ -75,7 +85,7 @@ The proxy accepts a connection at once, so between sites a dial there beats the 
 |---|---|---|
 | `TestCommandsWaitForASlowHost` | [N627](bugs/n627-leave-of-a-slow-non-voter.md) | Fixed |
 | `TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine` | A closure gave two hosts new identities, and they were destroyed within a second, before the fence hook had verified those. Such hosts need `reclaim`, as documented. | The test's operator now reclaims exactly those hosts. |
-| `TestIdleRingShrinksAndComesToRest` | [K29](bugs/k29-pinned-seeds.md). One seed ended with 25 ranges, against a limit of 24. On 36 seeds the means were 15.0 with datagrams and 14.7 without. | None. An unrelated change of the exports hid it again. |
+| `TestIdleRingShrinksAndComesToRest` | [K29](bugs/k29-pinned-seeds.md). One seed ended with 25 ranges, against a limit of 24. On 36 seeds the means were 15.0 with datagrams and 14.7 without. | None here. An unrelated change of the exports hid it again, and 22129af9 then changed the returns. |
 
 ## What still stands in the way
 
