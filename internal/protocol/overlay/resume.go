@@ -36,6 +36,7 @@ type LoadChecks struct {
 func (o *Overlay) SetLoadChecks(checks LoadChecks) {
 	o.loadChecks = checks
 	o.router.SetBusyCheck(checks.IsMachineBusy)
+	o.gossip.SetBusyCheck(checks.IsMachineBusy)
 }
 
 // continueResume runs every resumeCheckInterval until the host is no longer resuming.

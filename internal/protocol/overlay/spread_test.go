@@ -44,17 +44,17 @@ func (f *fleet) listTopParents() []*host {
 	})
 }
 
-func TestRecordsReachALoadedFleetWithinAFifthOfASecond(t *testing.T) {
+func TestRecordsOfALoadedFleetWaitOnlyForTheNextWave(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
 	f.runGrants(50, 15*time.Second)
 	delays := f.measureSpread(func() { f.runGrants(50, 5*time.Second) })
-	assert.Less(t, delays[len(delays)/2], 200*time.Millisecond)
-	assert.Less(t, delays[len(delays)-1], 350*time.Millisecond)
+	assert.Less(t, delays[len(delays)/2], gossip.WaveInterval/2+3*interSiteDelay)
+	assert.Less(t, delays[len(delays)-1], gossip.WaveInterval+4*interSiteDelay)
 	assert.Zero(t, f.counters["overlay.backup_parents_adopted"])
 }
 
-func TestPausedParentDelaysItsSubtreeByLessThanASecond(t *testing.T) {
+func TestPausedParentDelaysItsSubtreeByAboutASecond(t *testing.T) {
 	t.Parallel()
 	for randomSeed := range uint64(3) {
 		f := startCluster(t, randomSeed, fleetCIDR, 60, 40)
@@ -63,7 +63,7 @@ func TestPausedParentDelaysItsSubtreeByLessThanASecond(t *testing.T) {
 		f.pauseOutsideFleet(parents[f.random.IntN(len(parents))])
 		clear(f.counters)
 		delays := f.measureSpread(func() { f.runGrants(50, 3*time.Second) })
-		assert.Less(t, delays[len(delays)-1], time.Second, "seed %d", randomSeed)
+		assert.Less(t, delays[len(delays)-1], 1500*time.Millisecond, "seed %d", randomSeed)
 		assert.Positive(t, f.counters["overlay.backup_parents_adopted"])
 		assert.Zero(t, f.counters["overlay.parents_changed"])
 
@@ -89,6 +89,24 @@ func TestHostWithoutLazyLinksBypassesItsPausedParentThroughAChild(t *testing.T) 
 		f.runGrants(50, 2*time.Second)
 	})
 	assert.Less(t, delays[len(delays)-1], 2*time.Second)
+}
+
+func TestSaturatedRootStartsOneWaveASecond(t *testing.T) {
+	t.Parallel()
+	f := startCluster(t, 1, fleetCIDR, 10)
+	root := f.findRoot()
+	root.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return true }})
+	countWaves := func(stallDuration time.Duration) uint64 {
+		clear(f.counters)
+		for range 500 {
+			f.writeRecords(root, 1)
+			root.loop.Post(func() { root.loop.ChargeTime(stallDuration) })
+			f.runFor(20 * time.Millisecond)
+		}
+		return f.counters["overlay.waves_started"]
+	}
+	assert.Greater(t, countWaves(0), uint64(30), "busy processors alone must not slow the waves")
+	assert.Less(t, countWaves(19*time.Millisecond), uint64(15))
 }
 
 func TestResumedRootDoesNotReplaceItsSuccessor(t *testing.T) {

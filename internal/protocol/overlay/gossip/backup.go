@@ -18,8 +18,8 @@ import (
 // The link to a backup parent carries what the link to a parent does. Every position in the tree, and every
 // other link, stays as it is. So a backup parent causes no election, and a wrong one costs only bytes.
 const (
-	// idleMargin and two intervals between waves make the idle timeout.
-	idleMargin = 30 * time.Millisecond
+	// idleMargin and the interval between waves make the idle timeout.
+	idleMargin = 130 * time.Millisecond
 	// lateDelay grows by lateDelayPerDepth, so that the top of a stalled subtree acts first, and for all its descendants.
 	lateDelay, lateDelayPerDepth = 120 * time.Millisecond, 20 * time.Millisecond
 	// BackupDuration is how long a host keeps a backup parent after its parent has last been late.
@@ -53,12 +53,14 @@ func (w *waveRelay) recordWaveArrival() {
 	if w.tree.bypassChild != nil {
 		w.tree.scheduleUpdate()
 	}
-	w.idleAt = w.headAt + 2*w.computeInterval() + idleMargin
+	w.idleAt = w.headAt + w.computeInterval() + idleMargin
 	w.idleTask.Reschedule(w.idleAt - w.headAt)
 }
 
 // handleIdleTimeout sends the summaries that the lazy links have omitted while the waves arrived.
 func (w *waveRelay) handleIdleTimeout() {
+	w.pushes.pushCredit = 0
+	w.load.checkSaturation(w.Environment.Now(), w.idleTask.MeasureLateness())
 	for _, l := range w.links.gossipPeers {
 		if l.isLazy {
 			w.pushes.scheduleFlush(l, l.pacer.nextAt)
@@ -100,6 +102,9 @@ func (w *waveRelay) adoptBackup() {
 	w.candidate = nil
 	if w.headAt > w.missingAt || !w.isIdle() || w.State.History().Includes(w.missingHead) || !w.canBeBackup(l) ||
 		(tree.backup != nil && tree.backup.isPulling()) || w.IsResuming() || w.lateTask.MeasureLateness() > maxTimerLateness {
+		return
+	}
+	if w.load.checkSaturation(w.Environment.Now(), w.lateTask.MeasureLateness()) {
 		return
 	}
 	w.CountEvent("overlay.backup_parents_adopted")

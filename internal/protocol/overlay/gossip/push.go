@@ -18,7 +18,7 @@ const LazySummaryInterval = 400 * time.Millisecond
 // The mean paces of the frames on a link.
 var (
 	// A push wakes only the host's ancestors, so it can be quick while the host has pushCredit.
-	quickPace = pace{15 * time.Millisecond, 0}
+	quickPace = pace{20 * time.Millisecond, 0}
 	// parentPace applies without pushCredit, and on the link from a spoke, which may be thin.
 	parentPace = pace{25 * time.Millisecond, 250 * time.Millisecond}
 	// childPace applies to the deltas for a child. Under load it exceeds the time to the next wave, which takes them along.
@@ -163,7 +163,8 @@ func (p *pusher) takePace(l *peerLink) pace {
 	case !p.tree.isUpstream(l) && l != p.tree.bypassChild:
 		return otherPace
 	case p.pushCredit < 1 || (p.tree.isInSpoke && l.Peer.Site != p.Self.Site):
-		return parentPace
+		burstInterval := min(parentPace.scaleBy(p.waves.load.getSlowdown()).burstInterval, parentPace.loadInterval)
+		return pace{burstInterval, parentPace.loadInterval}
 	default:
 		p.pushCredit--
 		return quickPace

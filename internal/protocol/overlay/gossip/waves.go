@@ -22,7 +22,7 @@ import (
 // So every host knows which of its changes a wave may lack, and a pull fetches only those (see catchUp).
 const (
 	// minWaveInterval applies to a short burst, and WaveInterval to lasting load. Every wave wakes every host.
-	minWaveInterval, WaveInterval = 100 * time.Millisecond, 160 * time.Millisecond
+	minWaveInterval, WaveInterval = 100 * time.Millisecond, 270 * time.Millisecond
 	// fullWaveInterval follows a wave of waveSpanCount under lasting load. The interval of a smaller wave is proportional.
 	fullWaveInterval = time.Second
 	// waveSpanCount limits a wave to about 30 kB, half of what a link of 512 kbit/s carries in a second.
@@ -169,6 +169,10 @@ func (w *waveRelay) computeInterval() time.Duration {
 func (w *waveRelay) selectPace(spanCount int) pace {
 	transferTime := fullWaveInterval * time.Duration(min(spanCount, waveSpanCount)) / waveSpanCount
 	selected := pace{minWaveInterval, max(w.computeInterval(), transferTime)}
+	if w.load.checkSaturation(w.Environment.Now(), w.task.MeasureLateness()) {
+		w.CountEvent("overlay.waves_slowed")
+		selected.loadInterval = fullWaveInterval
+	}
 	if w.tree.hasSpokes {
 		selected.burstInterval = max(minWaveInterval, transferTime)
 	}
@@ -199,7 +203,7 @@ func (w *waveRelay) relayWave(wave *replica.Wave, recordCount int) {
 	coveredEnd := w.getHead().CoveredEnd()
 	for _, l := range w.links.gossipPeers {
 		// If no further wave follows, the reply is the summary of handleIdleTimeout.
-		w.replyToIdlePeer(l, w.idleAt)
+		w.replyToIdlePeer(l, max(w.idleAt, l.pacer.nextAt))
 		if l.isChild && l.sentHead != wave.ID {
 			l.sentHead = wave.ID
 			w.Environment.Counters["overlay.records_pushed"] += uint64(recordCount)
