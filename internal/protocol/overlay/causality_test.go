@@ -180,7 +180,8 @@ func runCausalitySchedule(t *testing.T, randomSeed uint64) *causalityRun {
 func TestCausalDeliveryUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	totals := env.Counters{}
-	for randomSeed := range uint64(20) {
+	// The rarest path needs a change of the root behind a large backlog, so further schedules run until one has that.
+	for randomSeed := uint64(0); randomSeed < 20 || (randomSeed < 100 && totals["overlay.waves_without_base"] == 0); randomSeed++ {
 		t.Run(fmt.Sprint(randomSeed), func(t *testing.T) {
 			r := runCausalitySchedule(t, randomSeed)
 			assert.Greater(t, r.deliveryCount, 500)
