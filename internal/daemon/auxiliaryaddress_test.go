@@ -1,9 +1,11 @@
 package daemon_test
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,6 +62,34 @@ func TestAuxiliaryAddressStaysReservedIfNoVoterAnswersItsRequest(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "N342", checkReservedAfterInterruptedUnreserve(t, 8*planning.ChangeTimeout),
 		"the interrupted unreserve has ended the later reservation")
+}
+
+func TestRenewalOfAnAuxiliaryAddressOutlastsASilentOwner(t *testing.T) {
+	t.Parallel()
+	host, prefix := startSingleHost(t, "10.32.0.0/24"), netip.MustParsePrefix("10.32.0.20/32")
+	require.NoError(t, host.Daemon.ReservePrefix(prefix))
+	dockerHost, healed := host.Daemon.GetDockerHost(), make(chan struct{})
+	var hasTimedOut, hasMissedOwner atomic.Bool
+	awaitPlanRevision, lookupAddress := dockerHost.AwaitPlanRevision, dockerHost.LookupAddress
+	dockerHost.AwaitPlanRevision = func() error {
+		if !hasTimedOut.Swap(true) {
+			return context.DeadlineExceeded
+		}
+		<-healed
+		return awaitPlanRevision()
+	}
+	dockerHost.LookupAddress = func(request api.LookupRequest) (api.LookupResult, error) {
+		if !host.Daemon.IsReserved(prefix.Addr()) && !hasMissedOwner.Swap(true) {
+			return api.LookupResult{State: api.AddressUnknown}, nil
+		}
+		return lookupAddress(request)
+	}
+	require.NoError(t, host.Daemon.RequestAuxiliaryAddress(prefix.Addr()))
+	_, err := dockerHost.ChangePlan(api.PlanChange{Unreserved: prefix})
+	require.NoError(t, err)
+	close(healed)
+	host.WaitUntil("the address is reserved", func(api.Overview) bool { return host.Daemon.IsReserved(prefix.Addr()) })
+	require.True(t, hasMissedOwner.Load())
 }
 
 func TestOnlyOneNetworkWaitsForVotersThatDoNotAnswer(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"ringlet/internal/platform/wakeup"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/planning"
+	"ringlet/internal/runtime/docker"
 )
 
 // BlockLoop occupies the event loop until the returned function is called.
@@ -84,6 +85,9 @@ func (d *Daemon) IsReserved(address netip.Addr) bool {
 func (d *Daemon) RequestAuxiliaryAddress(address netip.Addr) error {
 	return d.current.Load().runtimes.dockerHost.ReserveAddress(address, true)
 }
+
+// GetDockerHost returns the host of the Docker driver, whose functions a test may replace before the first request.
+func (d *Daemon) GetDockerHost() *docker.LocalHost { return d.current.Load().runtimes.dockerHost }
 
 // InterruptUnreserve sends one proposal to unreserve prefix, and cancels the request as a disconnected caller does.
 // The event loop cannot decide the proposal until the returned function is called.

@@ -21,6 +21,8 @@ const (
 	ipv6OffsetPrefixLength = 96
 )
 
+var errInStaticReservation = errors.New("is inside a static reservation, where a container could request it")
+
 // ReserveAddress implements Host.
 func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 	plan := h.Plan()
@@ -53,8 +55,8 @@ func (h *LocalHost) ReserveAddress(address netip.Addr, isFirst bool) error {
 	case isHeldByContainer(current.AllocationID, current.Name):
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	case slices.ContainsFunc(plan.Reservations, func(static block.Reservation) bool { return !static.IsShared && static.Prefix.Overlaps(prefix) }):
-		return fmt.Errorf("--aux-address %s is inside a static reservation, where a container could request it; "+
-			"replace that reservation with ones that omit the address (see `ringlet reservations`)", address)
+		return fmt.Errorf("--aux-address %s %w; replace that reservation with ones that omit the address (see `ringlet reservations`)",
+			address, errInStaticReservation)
 	}
 	return h.ReserveUnlessHeld(prefix, address)
 }

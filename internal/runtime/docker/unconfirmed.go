@@ -1,14 +1,17 @@
 package docker
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"ringlet/internal/core/allocator"
 )
 
-// revisionRetryDelay separates the requests for a plan revision while the voters do not answer.
-const revisionRetryDelay = 5 * time.Second
+// renewalRetryDelay separates the attempts of a renewal while the voters or an address's owner do not answer.
+const renewalRetryDelay = 5 * time.Second
 
 // unconfirmedReservations holds the auxiliary addresses that were accepted because a plan reserved them, while
 // no voter answered. An unreserve may have been decided or proposed out of this host's reach.
@@ -45,19 +48,36 @@ func (h *LocalHost) recordIfReserved(address netip.Addr) bool {
 // renewReservations waits until the plan is current, and reserves the unconfirmed addresses that it lacks.
 func (h *LocalHost) renewReservations() {
 	for h.AwaitPlanRevision() != nil {
-		select {
-		case <-h.Lifetime.Done():
+		if !h.awaitRetry() {
 			return
-		case <-time.After(revisionRetryDelay):
 		}
 	}
 	h.unconfirmed.mutex.Lock()
 	addresses := h.unconfirmed.addresses
 	h.unconfirmed.isPending, h.unconfirmed.addresses = false, nil
 	h.unconfirmed.mutex.Unlock()
-	for _, address := range addresses {
-		if err := h.ReserveAddress(address, false); err != nil {
-			h.Logger.Error("an --aux-address that was accepted while this host was cut off could not be reserved again", "address", address, "error", err)
-		}
+	for isFirstAttempt := true; len(addresses) > 0 && (isFirstAttempt || h.awaitRetry()); isFirstAttempt = false {
+		addresses = slices.DeleteFunc(addresses, func(address netip.Addr) bool { return h.renewReservation(address, isFirstAttempt) })
+	}
+}
+
+// renewReservation reports whether address is reserved or refused. Any other failure, such as a silent owner or voter, may end.
+func (h *LocalHost) renewReservation(address netip.Addr, isFirstAttempt bool) (isFinal bool) {
+	err := h.ReserveAddress(address, false)
+	isRefused := errors.Is(err, allocator.ErrAddressInUse) || errors.Is(err, errInStaticReservation)
+	if isRefused || (err != nil && isFirstAttempt) {
+		h.Logger.Error("an --aux-address that was accepted while this host was cut off could not be reserved again",
+			"address", address, "error", err, "retrying", !isRefused)
+	}
+	return err == nil || isRefused
+}
+
+// awaitRetry waits for renewalRetryDelay. It returns false if the daemon stops first.
+func (h *LocalHost) awaitRetry() bool {
+	select {
+	case <-h.Lifetime.Done():
+		return false
+	case <-time.After(renewalRetryDelay):
+		return true
 	}
 }
