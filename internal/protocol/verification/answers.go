@@ -183,6 +183,6 @@ func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 		reached[voter] = voter != excluded
 	}
 	return slices.ContainsFunc(v.state.Epochs(), func(newest *epoch.Epoch) bool {
-		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached))
+		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached)) && v.isEstablished(newest)
 	})
 }

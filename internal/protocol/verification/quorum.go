@@ -34,15 +34,17 @@ func (v *Verifier) hasCurrentWitnesses() bool {
 	return false
 }
 
-// awaitsInventory reports whether a recovery has closed the host's domain and every other one. The voters of
-// the domain that it has founded may be the outdated minority, so only RecordCompleteInventory shows that they are current.
+// isEstablished reports whether a majority of the domain of newest shows that the witnesses are current. An outdated minority
+// can found a domain, but cannot give it space: an export needs the donor's quorum, and a takeover a complete inventory.
+// A domain that has the host's row counts too, because the host has joined it while it was confirmed.
+func (v *Verifier) isEstablished(newest *epoch.Epoch) bool {
+	return len(newest.ListNodeMembers(v.self.Node)) > 0 || !v.isAdmitted(v.self.Node) ||
+		v.state.Ring().HasOwner(func(owner hostid.ID) bool { return owner.Domain == newest.Domain })
+}
+
+// awaitsInventory reports whether a recovery has closed every established domain, so that no majority can confirm the host.
 func (v *Verifier) awaitsInventory() bool {
-	takeover := v.state.Epoch(v.state.Closures().FindTakeoverDomain())
-	if takeover == nil || takeover.Closure.Since != 0 || takeover.IsReleased() || v.progress.IsRecent || v.getOperatorValidity() > 0 {
-		return false
-	}
-	hasOwnRow := func(newest *epoch.Epoch) bool { return len(newest.ListNodeMembers(v.self.Node)) > 0 }
-	return v.isAdmitted(v.self.Node) && !slices.ContainsFunc(v.state.Epochs(), hasOwnRow)
+	return !v.progress.IsRecent && v.getOperatorValidity() == 0 && v.state.HasUnreleasedClosure() && !slices.ContainsFunc(v.state.Epochs(), v.isEstablished)
 }
 
 // hasMajority also accepts the voters of another site, whose hosts are current although the host's own site may be lost.
@@ -52,7 +54,7 @@ func (v *Verifier) hasMajority() bool {
 		reached[node] = v.hasReached(node)
 	}
 	return v.hasVoterQuorum() || slices.ContainsFunc(v.listWitnessedEpochs(), func(newest *epoch.Epoch) bool {
-		return newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)
+		return (newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)) && v.isEstablished(newest)
 	})
 }
 

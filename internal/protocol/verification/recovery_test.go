@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,59 @@ func TestForcedRecoveryConfirmsAHostAfterTheOthersHaveAnsweredOneByOne(t *testin
 	rebootAfterLongDowntime(hosts[0])
 	require.NoError(t, call.Wait().Err)
 	require.NoError(t, hosts[0].AllocateNext().Wait().Err)
+}
+
+func TestFirstHostsOfANewSiteConfirmNoImage(t *testing.T) {
+	t.Parallel()
+	for _, joinerCount := range []int{1, 3} {
+		cluster, hosts := startCluster(t, 5)
+		// The image precedes the suspension of hosts[1], which therefore founds the domain.
+		cluster.Isolate(hosts[1])
+		image := copyBeforeGrants(t, cluster, hosts[0], hosts[2])
+		hosts[0].CutPower()
+		cluster.SetSeeds(hosts[1])
+		joiners := cluster.AddHosts("z", joinerCount)
+		cluster.ReplaceCuts(func() { cluster.Isolate(slices.Concat(hosts[:2], joiners)...) })
+		hosts[0].RestoreOldDisk(image)
+		requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+		require.True(t, hosts[0].Node.Replica.HasPeer(joiners[0].ID().Node))
+		// The image's disk now has the new domain.
+		hosts[0].Reboot()
+		requireUnconfirmedFor(t, cluster, hosts[0], time.Minute)
+		cluster.Heal()
+		requireStaleBeforeServing(t, cluster, hosts[0])
+	}
+}
+
+func TestRecoveryThatKeepsAnotherSiteConfirmsNoImage(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)
+	cluster.RunFor(10 * time.Second)
+	restored, survivor, recipient, otherSitePeer := sites[0][0], sites[0][1], sites[1][0], sites[1][2]
+	closedDomain := survivor.ID().Domain
+	cluster.Isolate(survivor, otherSitePeer)
+	image := copyBeforeGrants(t, cluster, restored, recipient)
+	restored.CutPower()
+	simulator.DestroyHosts(sites[0][2:]...)
+	cluster.ReplaceCuts(func() { cluster.Isolate(restored, survivor, otherSitePeer) })
+	restored.RestoreOldDisk(image)
+	requireUnconfirmedFor(t, cluster, restored, time.Minute)
+	result := survivor.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, Timeout: time.Minute}).Wait()
+	require.ErrorIs(t, result.Err, simulator.ErrRecoveryIncomplete)
+	require.NotEqual(t, closedDomain, survivor.ID().Domain)
+	requireUnconfirmedFor(t, cluster, restored, time.Minute)
+	cluster.Heal()
+	requireStaleBeforeServing(t, cluster, restored)
+}
+
+func TestSiteThatWasAddedDuringTheDowntimeConfirmsAHost(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 5)
+	hosts[0].CutPower()
+	cluster.SetSeeds(hosts[1])
+	cluster.AddHosts("z", 3)
+	cluster.RunFor(time.Minute)
+	simulator.DestroyHosts(hosts[2:]...)
+	rebootAfterLongDowntime(hosts[0])
+	require.True(t, cluster.RunUntil(time.Minute, hosts[0].IsServing))
 }

@@ -70,8 +70,6 @@ func (v *Verifier) isWitnessed() bool {
 		return !known.hasAnswered || !v.isAdmitted(known.node)
 	})
 	switch otherSites := v.collectOtherMemberSites(); {
-	case v.awaitsInventory():
-		return hasEveryNode(members, otherSites)
 	case len(members) > 0:
 		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
 	case len(otherSites) > 0 || v.state.Genesis() == nil:
