@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"log/slog"
 	"net/netip"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/api"
+	"ringlet/internal/api/client"
 	"ringlet/internal/daemon/daemontest"
+	"ringlet/internal/protocol/node"
+	"ringlet/internal/runtime/savedstate"
 	"ringlet/internal/testing/loopdisk"
 	"ringlet/internal/testing/prerequisite"
 )
@@ -78,4 +82,33 @@ func TestHostThatVotedOnACoveringDiskWaitsForThatDisk(t *testing.T) {
 		host.Start().WaitUntilServing()
 		require.Equal(t, expected, host.ListAddresses())
 	})
+}
+
+// Commit 6a547762 may have allocated on the other disk without completing the location record.
+func TestPreviousDiskAllocatesNothingUntilAConfirmation(t *testing.T) {
+	t.Parallel()
+	disk, hosts := loopdisk.Mount(t), daemontest.StartCluster(t, testCIDR, "a-1", "a-2", "a-3")
+	host := hosts[2]
+	host.MustAllocate("kept")
+	for _, stopped := range hosts {
+		stopped.Stop()
+	}
+	runWithDisk(t, host, disk, func() {
+		state, err := savedstate.Open(host.Config.Storage, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		require.NoError(t, state.Close())
+	})
+	overview := host.Start().WaitUntil("the verification ends", func(overview api.Overview) bool {
+		return overview.State != string(node.Verifying)
+	})
+	for _, id := range []string{"new", "kept"} {
+		_, err := host.Allocate(t.Context(), id, netip.Addr{})
+		daemontest.RequireCode(t, api.NotReady, err)
+	}
+	require.Equal(t, string(node.Unconfirmed), overview.State)
+
+	_, err := client.Post[api.Empty](t.Context(), host.Client, api.ConfirmStatePath, nil)
+	require.NoError(t, err)
+	host.WaitUntilServing()
+	host.MustAllocate("new")
 }
