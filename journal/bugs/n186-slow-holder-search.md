@@ -46,4 +46,4 @@ A real daemon started beside 2 million descriptors and a namespace that only a l
 
 **Cost.** On a host with such an address, a container can again delay the first allocation after a start. A filter entry of another origin, such as a manual `bridge fdb add ... self`, has the same effect. If the search takes under 200 ms, nothing is read.
 
-**Still open.** An ipvlan interface shares its parent's hardware address, and a macvlan interface that is down adds none. The test machine has no ipvlan, so we could not look for another trace. `listns` is the complete fix, and still returned `ENOSYS` there.
+**Still open.** An ipvlan interface shares its parent's hardware address, and a macvlan interface that is down adds none. A model that tested this fix also got the duplicate with a macvlan interface in `passthru` mode, and with one on a VXLAN parent. No fix was tried for those two. The test machine has no ipvlan, so we could not look for another trace. `listns` is the complete fix, and still returned `ENOSYS` there.

@@ -14,6 +14,6 @@ The boot may also run 6a547762, which has no such rule. So a pending record is w
 
 **What it does not do.** The allocations on the new disk do not come back: the machine has booted without that disk. Changes that no peer has learned of are [K4](k4-unseen-grant.md).
 
-**Tests.** `TestReplacedDiskNeedsAConfirmationAfterAnOlderReleaseHasUsedTheNewOne`, `TestPreviousReleaseRefusesAReturnFromAPendingCopy`, and the mutation `return-needs-no-confirmation`. The tester's script passes.
+**Tests.** `TestReplacedDiskNeedsAConfirmationAfterAnOlderReleaseHasUsedTheNewOne`, `TestPreviousDiskAllocatesNothingUntilAConfirmation` on a daemon, `TestPreviousReleaseRefusesAReturnFromAPendingCopy`, and the mutation `return-needs-no-confirmation`. The tester's script passes.
 
 **Cost.** After a temporary mount without any local entry, a host that boots cut off stays `unconfirmed`. After a rollback, that boot needs `adopt-state`. The record has 11 more bytes while it is pending.
