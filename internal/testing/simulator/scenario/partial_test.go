@@ -138,7 +138,7 @@ func TestPartialHostConfirmsNoOldDisk(t *testing.T) {
 		s.Isolate(joiner, restored)
 		joiner.AnswerQueries()
 		s.SetSeeds(joiner)
-		restored.RestoreOldDisk(image)
+		restored.RestoreDisk(image)
 		restored.ExcludeFromLedger() // It serves provisionally.
 		s.RunFor(promisedTimeout)
 		s.False(lacksOwners(joiner))
