@@ -17,7 +17,7 @@ const (
 	maxHistoryCost = 1 << 18
 	entryCost      = 6
 	// At maxCheckpointCount, a History keeps the newest recentCheckpointCount, and up to sparseCheckpointCount
-	// earlier ones whose IDs are multiples of sparseDivisor. Those cover about 45 minutes of waves under load.
+	// earlier ones whose IDs are multiples of sparseDivisor. Those cover over an hour of waves under load.
 	maxCheckpointCount, recentCheckpointCount, sparseCheckpointCount = 2048, 512, 1024
 	sparseDivisor                                                    = 16
 	// maxSampleStep keeps a sample below 62 checkpoints.
