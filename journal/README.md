@@ -31,6 +31,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Fewer fragments in waves and in a mass failure](fewer-fragments.md)
 - [Moving blocks instead of holes](size-classes.md)
 - [Spreading the ring in waves](waves.md)
+- [Frequent waves](frequent-waves.md)
+- [Bypassing a paused parent](backup-parents.md)
 - [Tree push](tree-push.md)
 - [Pushing changes](gossip-push.md)
 - [Causal delivery instead of ring payloads](causal-delivery.md)
