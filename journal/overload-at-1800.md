@@ -94,6 +94,8 @@ The steal time favours the first column a little. But no comparison on real daem
 
 ## What remains
 
+[A later design](first-grant-after-a-pause.md) addresses the first two.
+
 - **Exports run in series.** In four traced hosts a quorum write took up to 650 ms. A matchmaker exports the first collected part at once, and the rest waits for that write, or is dropped after 500 ms as stalled. So 250 addresses arrive about a second after the order. Concurrent batches would save one write, but a split would then lock more addresses. That is the next thing to build.
 - **A resumed host is short of processor time itself.** It used about 150 ms for its 300 requests. A quarter was page faults, and about as much was garbage collection; the two overlap. The profiles of matchmakers and of the whole fleet are flat, with TLS handshakes at 6% and 11%.
 - **The upgrade saturates the machine.** The daemons of 4c224661 leave under 5% idle in the warm-up, before any is upgraded. From 50 to 95 s about 2,000 threads are runnable. Restarted hosts then refuse most: [N457](bugs/n457-burst-after-a-restart.md).

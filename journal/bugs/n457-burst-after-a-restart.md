@@ -17,4 +17,6 @@
 
 **Tried.** Treating a restart like the end of a pause, which dials the matchmakers first, served that burst with 1% of a core, but not with 0.5%. Every restarted host would then offer no space for 2.5 s, so it was not kept.
 
+A restarted host now [orders without a link](../first-grant-after-a-pause.md). We also tried to dial no gossip link for 1.4 s while its starts wait. With 1% of a core, 2 of 12 simulated seeds then had refusals instead of 6, and with 0.5% all 12 still did. Real daemons were not measured, so that was not kept.
+
 **Tests.** `TestScanDumpsLinksOnlyWhileATapMayExist`. The expected failure is `TestBurstAfterARestartOnSaturatedHostsIsServed`.

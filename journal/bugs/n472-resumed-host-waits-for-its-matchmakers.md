@@ -1,4 +1,4 @@
-# N472: a resumed host waits for matchmakers that failed with it (open)
+# N472: a resumed host waits for matchmakers that failed with it (partly fixed)
 
 **Found by.** A model that traced the refusals of [`mass-failure`](../overload-at-1800.md#resumed-hosts).
 
@@ -6,8 +6,10 @@
 
 **Cause.** The host dials no other matchmaker in time. A resuming matchmaker drops its order, which still limits the next ones to 32 addresses.
 
-**Why it is open.** Commit 0dbf0739 fixed both in the simulator, but [real daemons then refused more](../overload-at-1800.md#the-changes-for-resumed-hosts-lost), so we removed it.
+**Failed attempt.** Commit 0dbf0739 fixed both in the simulator, but [real daemons then refused more](../overload-at-1800.md#the-changes-for-resumed-hosts-lost). It repeated the whole order after a timeout.
 
-**Next.** Measure its two parts separately. We suspect the second, because an order that counts as lost can be filled after all.
+**Fix.** The host probes four matchmakers, and orders once, from the first that answers. One that is resuming, suspended or unverified does not answer. [The design](../first-grant-after-a-pause.md) has the measurements and the costs.
 
-**Tests.** Both tests of `refill/resume_test.go` are expected to fail. The second drops the first order itself, because whether that order reaches a matchmaker that is still resuming depends on the seed.
+**What remains.** Nothing is refused, but the probe adds a round trip. With 190 ms per hop the second case takes 0.83 s.
+
+**Tests.** `TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused` and `TestResumedHostOrdersOnceOnASaturatedFleet`. `TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext` is still expected to fail.

@@ -67,7 +67,7 @@ func TestResumedHostOrdersOnceOnASaturatedFleet(t *testing.T) {
 	require.EqualValues(t, 1, host.Counters["refill.requests_sent"]-orderCount)
 }
 
-// A resuming matchmaker drops the orders that it receives, and the host then orders only 32 addresses at a time.
+// A resuming matchmaker drops the orders that it receives. The probe that finds another adds a round trip.
 func TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext(t *testing.T) {
 	// hopDelay is that of a saturated machine.
 	const hopDelay = 190 * time.Millisecond
