@@ -50,7 +50,18 @@ Three other seeds, alternately. 89411cb5 also has the other changes up to that c
 
 These runs do not tell 6a547762 from 4c475138.
 
-FULLRUNS
+**With more load, refusals remain, and the slowest is later.** The whole preset with 281 daemons on the same cores has a fifth fewer addresses per host. Seed 9305, not alternately:
+
+| | 4c475138 | 89411cb5 | 1a9b86d6, with slower waves under load |
+|---|---|---|---|
+| Refusals | 1,264; 1,382 | 617 | 282 |
+| Needless | 111; 1 | 242 | 145 |
+| Slowest refusal, s | 2.4; 1.9 | **3.2** | **3.2** |
+| Starved on hosts without a fault, % | 0.56; 1.56 | 3.41 | 0.25 |
+| CPU per daemon, % of a core | 0.68; 0.71 | 0.91 | 0.81 |
+| Frames per host and second | 21.6; 21.8 | 28.5 | 25.1 |
+
+Those late refusals were not traced. We suspect the yield: a starved daemon reads its backlog later, and counts at most 0.5 s of that wait toward a deadline.
 
 ## What lost
 
