@@ -117,8 +117,7 @@ func (d *Daemon) serveAttachmentRelease(exchange *fasthttp.RequestCtx) error {
 }
 
 type listenerList struct {
-	Listeners    []string `json:"listeners"`
-	UDPListeners []string `json:"udp_listeners,omitempty"`
+	Listeners []string `json:"listeners"`
 }
 
 // listListeners reports a listener whose host is not an IP address as one on all addresses.
@@ -130,9 +129,6 @@ func (i *instance) listListeners(api.Empty) (list listenerList, _ error) {
 			}
 			list.Listeners = append(list.Listeners, net.JoinHostPort(host, port))
 		}
-	}
-	if address := i.transport.GetDatagramAddress(); address != nil {
-		list.UDPListeners = []string{address.String()}
 	}
 	return list, nil
 }

@@ -76,7 +76,6 @@ func TestChainedPortMappingCannotTakeThePeerPort(t *testing.T) {
 				host.stopWithSignal(syscall.SIGTERM)
 				host.restartDaemon()
 				waitForSuccess(t, "nft", "list table ip ringlet_port_6790")
-				require.Contains(t, runCommand(t, "nft", "list table ip ringlet_port_6790"), "udp dport 6791")
 				host.stopWithSignal(syscall.SIGTERM)
 				require.NotContains(t, runCommand(t, "nft", "list", "tables"), "ringlet_port")
 			})

@@ -3,6 +3,7 @@ package containers
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,7 +95,6 @@ func TestContainerCannotPublishAPortOfTheDaemon(t *testing.T) {
 		for mapping, isRefused := range map[string]bool{
 			`"hostPort": 6790, "protocol": "tcp"`: true, `"HostPort": 6790, "Protocol": "TCP", "HostIP": "127.0.0.1"`: true,
 			`"hostPort": 6791, "protocol": "tcp", "hostIP": "127.0.0.2"`: true,
-			`"hostPort": 6791, "protocol": "udp"`:                        true,
 			`"hostPort": 6790, "protocol": "udp"`:                        false, `"hostPort": 6790, "protocol": "tcp", "hostIP": "127.0.0.2"`: false,
 		} {
 			call.fields = `"runtimeConfig": {"portMappings": [{"containerPort": 80, ` + mapping + `}]},`
@@ -106,5 +106,27 @@ func TestContainerCannotPublishAPortOfTheDaemon(t *testing.T) {
 			}
 			host.deleteContainer(call)
 		}
+	})
+}
+
+// N630: the daemon works without datagrams, so it neither refuses nor overrides a mapping of their port.
+func TestPublishedPortPrecedesTheDatagramPort(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		router := createUplink(t)
+		host := startHost(t, nil, "--cidr", fleetBlock, "--name", "a-001", "--listen", uplinkAddress+":6790")
+		host.runRinglet("init", "--standalone")
+		host.waitUntilServing()
+		_, call := newVethContainer(t, "public")
+		call.fields, call.arguments = `"runtimeConfig": {"portMappings": [{"containerPort": 80, "hostPort": 6791, "protocol": "udp"}]},`, "IP=10.32.0.9"
+		host.attachContainer(call)
+		host.stopWithSignal(syscall.SIGTERM)
+		host.restartDaemon()
+		waitForSuccess(t, "nft", "list table ip ringlet_port_6790")
+
+		runCommand(t, "nft", "add table ip test { chain forward { type filter hook forward priority 0; ip daddr 10.32.0.9 udp dport 80 counter; }; }")
+		router.Run("bash", "-c", "echo >/dev/udp/"+uplinkAddress+"/6791")
+		waitUntil(t, "the datagram is forwarded to the container", func() bool {
+			return strings.Contains(runCommand(t, "nft", "list chain ip test forward"), "packets 1")
+		})
 	})
 }

@@ -24,9 +24,10 @@ func (f Firewall) HasNAT() bool {
 	return slices.ContainsFunc(chains, func(listed *nftables.Chain) bool { return listed.Type == nftables.ChainTypeNAT })
 }
 
-// SetListenerExemption exempts the TCP connections that arrive for listener, and the datagrams for the next port, from other
-// programs' destination NAT, or ends that. The first translation of a connection is final, so an
+// SetListenerExemption exempts the TCP connections that arrive for listener from other programs'
+// destination NAT, or ends that. The first translation of a connection is final, so an
 // earlier rule translates each to its own destination. Each port has its own table.
+// The UDP port for datagrams has no exemption: they are optional, so a mapping of that port takes precedence.
 func (f Firewall) SetListenerExemption(listener netip.AddrPort, isExempt bool) error {
 	address := listener.Addr().Unmap()
 	for _, ipFamily := range families {
@@ -55,9 +56,7 @@ func (f family) buildListenerChain(address netip.Addr, port uint16) *chain {
 		isToListener = f.compareAddress(f.destinationOffset, expr.CmpOpEq, netip.PrefixFrom(address, address.BitLen()))
 	}
 	ingress := &chain{name: "ingress", hook: nftables.ChainHookPrerouting, priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATDest - 20)}
-	for _, isToPort := range [][]expr.Any{matchDestinationPort(unix.IPPROTO_TCP, port), matchDestinationPort(unix.IPPROTO_UDP, port+1)} {
-		ingress.addRule(append(isToPort, isToListener...),
-			f.loadAddress(f.destinationOffset), &expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
-	}
+	ingress.addRule(append(matchDestinationPort(unix.IPPROTO_TCP, port), isToListener...),
+		f.loadAddress(f.destinationOffset), &expr.NAT{Type: expr.NATTypeDestNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
 	return ingress
 }

@@ -50,14 +50,6 @@ func (t *Transport) ListenForDatagrams(handler env.DatagramHandler, reservedPort
 	return nil
 }
 
-// GetDatagramAddress returns the bound UDP address, or nil.
-func (t *Transport) GetDatagramAddress() net.Addr {
-	if t.datagramSocket == nil {
-		return nil
-	}
-	return t.datagramSocket.LocalAddr()
-}
-
 // SendDatagram implements env.DatagramSender. It resolves no DNS name.
 func (t *Transport) SendDatagram(endpoint string, frame []byte, barrier uint64) bool {
 	parsed, err := netip.ParseAddrPort(endpoint)

@@ -13,7 +13,7 @@ import (
 const (
 	// IDPrefix starts the allocation ID of every attachment.
 	IDPrefix = "cni/"
-	// ListenersPath is the API path at which a GET returns the daemon's TCP "listeners", and its "udp_listeners".
+	// ListenersPath is the API path at which a GET returns the daemon's TCP "listeners".
 	ListenersPath = "/v1/cni/listeners"
 	// PairDeletionPath is the API path at which a POST deletes the veth pair whose host end has "name" and "index".
 	PairDeletionPath = "/v1/cni/pair-deletions"

@@ -107,21 +107,19 @@ func (d vethDriver) rejectDaemonPorts(ports []publishedPort) error {
 		return nil
 	}
 	reply, err := d.callDaemon("GET", cni.ListenersPath, "")
-	for _, list := range []struct{ key, protocol string }{{"listeners", "tcp"}, {"udp_listeners", "udp"}} {
-		for _, element := range reply.GetArray(list.key) {
-			listener, _ := netip.ParseAddrPort(string(element.GetStringBytes()))
-			if slices.ContainsFunc(ports, func(port publishedPort) bool { return port.divertsListener(list.protocol, listener) }) {
-				return newError(codeInvalidConfig,
-					"hostPort %d cannot be published, because the ringlet daemon listens on %s; choose another port", listener.Port(), listener)
-			}
+	for _, element := range reply.GetArray("listeners") {
+		listener, _ := netip.ParseAddrPort(string(element.GetStringBytes()))
+		if slices.ContainsFunc(ports, func(port publishedPort) bool { return port.divertsListener(listener) }) {
+			return newError(codeInvalidConfig,
+				"hostPort %d cannot be published, because the ringlet daemon listens on %s; choose another port", listener.Port(), listener)
 		}
 	}
 	return err
 }
 
-func (p publishedPort) divertsListener(protocol string, listener netip.AddrPort) bool {
+func (p publishedPort) divertsListener(listener netip.AddrPort) bool {
 	isWildcard := !p.hostAddress.IsValid() || p.hostAddress.IsUnspecified() || listener.Addr().IsUnspecified()
-	return p.protocol == protocol && p.hostPort == listener.Port() && (isWildcard || p.hostAddress == listener.Addr().Unmap())
+	return p.protocol == "tcp" && p.hostPort == listener.Port() && (isWildcard || p.hostAddress == listener.Addr().Unmap())
 }
 
 func (d vethDriver) getMappingOwner(pair *veth.Pair) hostport.Owner {
