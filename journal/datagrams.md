@@ -84,7 +84,7 @@ The preset `faults` on 3 cores, on d4f9256c, sent 1,110 datagrams and had no dup
 | Test | Cause | Action |
 |---|---|---|
 | `TestCommandsWaitForASlowHost` | [N627](bugs/n627-leave-of-a-slow-non-voter.md) | Fixed |
-| `TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine` | A closure gave two hosts new identities, and they were destroyed within a second, before the fence hook had verified those. Such hosts need `reclaim`, as documented. | The test's operator now reclaims exactly those hosts. |
+| `TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine` | A closure gave two hosts new identities, and they were destroyed within a second, before the fence hook had verified those. Such hosts need `reclaim`, as documented. | For a time the test's operator reclaimed those hosts. That weakened the test, so it was undone; with the later timing of other changes, the seed has no such host. |
 | `TestIdleRingShrinksAndComesToRest` | [K29](bugs/k29-pinned-seeds.md). One seed ended with 25 ranges, against a limit of 24. On 36 seeds the means were 15.0 with datagrams and 14.7 without. | None here. An unrelated change of the exports hid it again, and 22129af9 then changed the returns. |
 
 ## What still stands in the way

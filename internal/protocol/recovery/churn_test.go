@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
-	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
@@ -46,22 +45,6 @@ func (c *churn) replaceHost() {
 	c.cluster.AfterFunc(c.lag, joiner.Start)
 	// The fence hook reports only a host that it has verified.
 	c.cluster.AfterFunc(c.lag+10*time.Second, func() { c.hosts = append(c.hosts, joiner) })
-}
-
-// stopChurn also reclaims the hosts that were destroyed before the fence hook could verify their
-// identity, which is new after a closure of their site. The hook's report is no evidence against those.
-func (c *churn) stopChurn(t *testing.T) {
-	c.isStopped = true
-	c.cluster.RunFor(time.Minute)
-	operator := c.cluster.Hosts[0]
-	for _, newest := range operator.Node.Replica.Epochs() {
-		for _, member := range newest.Members {
-			isDestroyed := slices.ContainsFunc(c.cluster.Hosts, func(other *host) bool { return other.Config.Name == member.Name && other.IsDestroyed() })
-			if isDestroyed && member.State == epoch.Suspended && newest.DecodeHookRecord().GetStatus(member.ID) == epoch.HookUnverified {
-				require.NoError(t, operator.Reclaim(true, member.ID).Wait().Err)
-			}
-		}
-	}
 }
 
 func (c *churn) runRecovery() *simulator.Call[api.RecoverResult] {
@@ -107,7 +90,8 @@ func TestRecoveryFinishesWhileHostsAreReplaced(t *testing.T) {
 			call = c.runRecovery()
 		}
 		require.NoError(t, call.Err, "%d an hour: %+v", hourlyCount, call.Result.Awaited)
-		c.stopChurn(t)
+		c.isStopped = true
+		c.cluster.RunFor(time.Minute)
 		requireAllSpace(t, c.cluster, c.cluster.Hosts[0])
 	}
 }
@@ -119,7 +103,8 @@ func TestRecoveryFinishesWhileEveryReadingListsADestroyedMachine(t *testing.T) {
 		err := c.runRecovery().Err
 		knownbug.ExpectFailure(t, "K24, K1", err, "the recovery did not finish")
 		require.ErrorIs(t, err, simulator.ErrRecoveryIncomplete)
-		c.stopChurn(t)
+		c.isStopped = true
+		c.cluster.RunFor(time.Minute)
 		requireAllSpace(t, c.cluster, c.cluster.Hosts[0])
 	}
 }
