@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Matchmakers instead of searches](matchmakers-know-all-space.md)
 - [Refill with 5 to 13 free addresses per host](few-free-addresses.md)
 - [Bursts that meet paused hosts](paused-donors.md)
+- [From an order to its grant](order-to-grant.md)
 - [Shares of spokes, late claims and the cost of sums](spoke-shares-and-late-claims.md)
 - [A move without a dial](datagrams.md)
 - [The two syncs of a promise](sync-of-a-promise.md)

@@ -16,4 +16,4 @@ But `TestHostOfAHubOrADepotAllocatesTheWholeBlockWithoutAFlood` failed: its depo
 
 **Next.** Trace those floods. Also stop postponing the last resort of the requests that no pending export covers, which may help [N465](n465-depot-burst-misses-the-last-address.md) too.
 
-**Tests.** Two expected failures. `TestVoterRelaysItsOwnExportsAgainAfterLostRequests` shows the latency, and `TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut` searches for a seed with a refusal.
+**Tests.** Two expected failures. `TestVoterRelaysItsOwnExportsAgainAfterLostRequests` shows the latency, and `TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut` searches for a seed with a refusal. Since [the changes to orders](../order-to-grant.md), that needs 50 ms between sites instead of 40.

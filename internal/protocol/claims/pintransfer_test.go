@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -130,29 +132,46 @@ func TestLastResortLeavesAPinnedAddressWhileItsOwnerHasDeferredOnes(t *testing.T
 	require.NoError(t, cluster.Hosts[0].Claim(offset).Wait().Err)
 }
 
+// runBurstsBesidePins returns the pinned addresses before, and the free ones after, burstCount bursts that need none of them.
+func runBurstsBesidePins(t *testing.T, seed uint64, burstCount int) (pinned, remaining []block.Offset) {
+	options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/24", InterSiteDelay: time.Duration(200+100*(seed%4)) * time.Millisecond}
+	cluster, sites := simulator.NewBootstrapped(t, options, 4, 1)
+	cluster.RunFor(time.Minute)
+	freeCount := 0
+	for _, host := range sites[0] {
+		pinned = append(pinned, pinOwnAddress(t, cluster, host))
+		host.ReleaseAll()
+	}
+	cluster.RunFor(time.Minute)
+	for _, host := range sites[0] {
+		freeCount += refilltest.CountFree(host) - 1
+	}
+	for index := range freeCount + refilltest.CountFree(sites[1][0])/2 {
+		sites[0][index%burstCount].AllocateNext()
+	}
+	cluster.RunFor(5 * time.Second)
+	return pinned, listFreePins(cluster)
+}
+
 func TestBurstLeavesPinnedAddressesWhileADistantSiteHasOthers(t *testing.T) {
 	for seed := range uint64(8) {
 		for _, burstCount := range []int{1, 2} {
-			options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/24", InterSiteDelay: time.Duration(200+100*(seed%4)) * time.Millisecond}
-			cluster, sites := simulator.NewBootstrapped(t, options, 4, 1)
-			cluster.RunFor(time.Minute)
-			var pinned []block.Offset
-			freeCount := 0
-			for _, host := range sites[0] {
-				pinned = append(pinned, pinOwnAddress(t, cluster, host))
-				host.ReleaseAll()
-			}
-			cluster.RunFor(time.Minute)
-			for _, host := range sites[0] {
-				freeCount += refilltest.CountFree(host) - 1
-			}
-			for index := range freeCount + refilltest.CountFree(sites[1][0])/2 {
-				sites[0][index%burstCount].AllocateNext()
-			}
-			cluster.RunFor(5 * time.Second)
-			require.ElementsMatch(t, pinned, listFreePins(cluster), "seed %d, %d bursts", seed, burstCount)
+			pinned, remaining := runBurstsBesidePins(t, seed, burstCount)
+			require.ElementsMatch(t, pinned, remaining, "seed %d, %d bursts", seed, burstCount)
 		}
 	}
+}
+
+// About one seed in 40 shows the bug, so the test searches for one and survives a change of timing.
+func TestTwoBurstsLeavePinnedAddressesOnEverySeed(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 1000 && violation == nil; seed++ {
+		if pinned, remaining := runBurstsBesidePins(t, seed, 2); len(remaining) < len(pinned) {
+			violation = fmt.Errorf("seed %d: a burst has taken a pinned address", seed)
+		}
+	}
+	knownbug.ExpectFailure(t, "N633", violation, "has taken a pinned address")
 }
 
 func TestGrantForAStaticRequestIsTheOnlyRecordOfItsPin(t *testing.T) {
