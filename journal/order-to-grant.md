@@ -101,7 +101,16 @@ The same seed varies more than the versions differ. A compilation shared the cor
 | Frames per host and second | 27, 25, 34 | 53, 53, 58 |
 | CPU per daemon, % of a core | 1.0, 1.0, 1.1 | 1.4, 1.5, 1.6 |
 
-We did not trace these waits. With 0.2 to 0.5 free addresses per host and about seven hosts per matchmaker, the formula gives no matchmaker a stock, and under 0.25 there is no backup order. So these runs hardly exercise either. 97% full was not measured.
+We did not trace these waits. With 0.2 to 0.5 free addresses per host and about seven hosts per matchmaker, the formula gives no matchmaker a stock, and under 0.25 there is no backup order. So these runs hardly exercise either.
+
+| The same, up to 97.4% to 97.6% full: seeds 31, 32 | 6a547762 | New |
+|---|---|---|
+| Starts that waited, % | 10, 7 | 10, **17** |
+| Starved, % | 8.6, 5.6 | 4.6, **6.2** |
+| Median wait, ms; the limit is 3.0 | 14, 21 | 9.3, 8.8 |
+| Frames per host and second | 19, 19 | 39, 44 |
+
+The waits are shorter, but there are no fewer. Why is not traced.
 
 A warm-up that fills the block to 99% in 1.3 s saturates those cores. It had 420, 177 and 344 refusals, against 121, 45 and 406 before, none provably needless. Repeated timeouts have since halved the orders in flight, and failures lengthen a delay; that warm-up was not repeated.
 
