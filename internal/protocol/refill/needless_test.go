@@ -193,8 +193,10 @@ func TestBurstBeyondTheSitesSpaceIsServedInTime(t *testing.T) {
 func TestReleasedPinnedAddressIsFoundWithoutAFlood(t *testing.T) {
 	runOnFullClusters(t, "10.32.0.0/24", []int{3, 3}, func(t *testing.T, cluster *simulator.Cluster, sites [][]*simulator.Host) {
 		cluster.RunFor(time.Minute)
+		// The set-up may have searched for the last free addresses.
+		floodCount := cluster.SumCounters()["refill.queries_flooded"]
 		releaseStaticAddresses(sites[1][0], 2)
 		require.Equal(t, 2, sites[0][0].AllocateMany(2))
-		require.Zero(t, cluster.SumCounters()["refill.queries_flooded"])
+		require.Equal(t, floodCount, cluster.SumCounters()["refill.queries_flooded"])
 	})
 }

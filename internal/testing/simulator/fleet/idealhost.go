@@ -199,3 +199,6 @@ func (h *idealHost) Neighbors() (peers []messaging.Peer) {
 
 // DrawFloodDelay returns 0, because the ideal network has no capacity limit.
 func (h *idealHost) DrawFloodDelay() time.Duration { return 0 }
+
+// ComputeReadmissionDelay returns 0, because no ideal machine is saturated.
+func (h *idealHost) ComputeReadmissionDelay() time.Duration { return 0 }
