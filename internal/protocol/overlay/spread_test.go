@@ -91,22 +91,27 @@ func TestHostWithoutLazyLinksBypassesItsPausedParentThroughAChild(t *testing.T) 
 	assert.Less(t, delays[len(delays)-1], 2*time.Second)
 }
 
-func TestSaturatedRootStartsOneWaveASecond(t *testing.T) {
+func TestOnlyASaturatedFleetStartsOneWaveASecond(t *testing.T) {
 	t.Parallel()
 	f := startCluster(t, 1, fleetCIDR, 10)
-	root := f.findRoot()
-	root.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return true }})
-	countWaves := func(stallDuration time.Duration) uint64 {
+	for _, current := range f.hosts {
+		current.SetLoadChecks(LoadChecks{IsMachineBusy: func() bool { return true }})
+	}
+	countWaves := func(stalled ...*host) uint64 {
 		clear(f.counters)
 		for range 500 {
-			f.writeRecords(root, 1)
-			root.loop.Post(func() { root.loop.ChargeTime(stallDuration) })
+			f.writeRecords(f.pickHost(), 1)
+			for _, current := range stalled {
+				current.loop.Post(func() { current.loop.ChargeTime(15 * time.Millisecond) })
+			}
 			f.runFor(20 * time.Millisecond)
 		}
 		return f.counters["overlay.waves_started"]
 	}
-	assert.Greater(t, countWaves(0), uint64(30), "busy processors alone must not slow the waves")
-	assert.Less(t, countWaves(19*time.Millisecond), uint64(15))
+	assert.Greater(t, countWaves(), uint64(30), "busy processors alone must not slow the waves")
+	assert.Greater(t, countWaves(f.findRoot()), uint64(30), "a slow root alone must not slow the waves")
+	countWaves(f.hosts...)
+	assert.Less(t, countWaves(f.hosts...), uint64(15))
 }
 
 func TestResumedRootDoesNotReplaceItsSuccessor(t *testing.T) {

@@ -30,7 +30,8 @@ func (r *Replicator) SetBusyCheck(isMachineBusy func() bool) {
 
 // checkSaturation records the lateness of the running timer, and reports whether the machine is saturated.
 func (m *loadMeter) checkSaturation(now, lateness time.Duration) bool {
-	if lateness >= saturatedLateness && m.isMachineBusy != nil && m.isMachineBusy() {
+	// A saturated machine is read again only in the second half of saturationDuration.
+	if lateness >= saturatedLateness && now+saturationDuration/2 >= m.saturationEnd && m.isMachineBusy != nil && m.isMachineBusy() {
 		m.saturationEnd = now + saturationDuration
 	}
 	return now < m.saturationEnd

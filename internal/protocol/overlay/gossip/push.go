@@ -179,6 +179,7 @@ func (p *pusher) scheduleFlush(l *peerLink, deadline time.Duration) {
 func (p *pusher) flushDueLinks() {
 	// With equal intervals all hosts would flush in phase, and every hop would cost a whole interval.
 	now, scale := p.Environment.Now(), 0.5+p.Environment.Random.Float64()
+	p.waves.load.checkSaturation(now, p.task.MeasureLateness())
 	for _, l := range p.links.gossipPeers {
 		if l.flushAt > now {
 			if l.flushAt != env.DistantFuture {
@@ -278,7 +279,7 @@ func (p *pusher) sendPushes(l *peerLink) (hasSent bool) {
 	for ; len(records) > pushBatchSize; records = records[pushBatchSize:] {
 		p.sendPush(l, Push{Update: compact.Encode(records[:pushBatchSize], p.State.Epoch)})
 	}
-	p.sendPush(l, Push{Update: compact.Encode(records, p.State.Epoch), End: l.describedEnd})
+	p.sendPush(l, Push{Update: compact.Encode(records, p.State.Epoch), End: l.describedEnd, IsSaturated: p.Environment.Now() < p.waves.load.saturationEnd})
 	return true
 }
 
@@ -327,6 +328,9 @@ func (p *pusher) handlePush(l *peerLink, body *Push) error {
 		if err := p.State.MergeRecords(records, l.ID); err != nil {
 			return err
 		}
+	}
+	if body.End != 0 {
+		l.isPeerSaturated, l.loadReportEnd = body.IsSaturated, p.Environment.Now()+saturationDuration
 	}
 	p.pulls.recordPeerEnd(l, body.End)
 	return nil

@@ -48,6 +48,9 @@ type waveState struct {
 	heldWaves []*Push
 	// isPeerIdle means that the peer's last summary had IsIdle, and has had no reply.
 	isPeerIdle bool
+	// isPeerSaturated is that of the peer's last push, and counts until loadReportEnd.
+	isPeerSaturated bool
+	loadReportEnd   time.Duration
 }
 
 func (s *waveState) addReceipt(peerEnd, localEnd uint64) {
@@ -169,7 +172,7 @@ func (w *waveRelay) computeInterval() time.Duration {
 func (w *waveRelay) selectPace(spanCount int) pace {
 	transferTime := fullWaveInterval * time.Duration(min(spanCount, waveSpanCount)) / waveSpanCount
 	selected := pace{minWaveInterval, max(w.computeInterval(), transferTime)}
-	if w.load.checkSaturation(w.Environment.Now(), w.task.MeasureLateness()) {
+	if w.load.checkSaturation(w.Environment.Now(), w.task.MeasureLateness()) && w.areChildrenSaturated() {
 		w.CountEvent("overlay.waves_slowed")
 		selected.loadInterval = fullWaveInterval
 	}
@@ -177,6 +180,21 @@ func (w *waveRelay) selectPace(spanCount int) pace {
 		selected.burstInterval = max(minWaveInterval, transferTime)
 	}
 	return selected
+}
+
+// areChildrenSaturated reports whether at least two thirds of the children that push are saturated.
+// One slow machine, that of the root, must not slow the waves of a whole fleet.
+func (w *waveRelay) areChildrenSaturated() bool {
+	reportCount, saturatedCount := 0, 0
+	for _, l := range w.links.gossipPeers {
+		if l.isChild && w.Environment.Now() < l.loadReportEnd {
+			reportCount++
+			if l.isPeerSaturated {
+				saturatedCount++
+			}
+		}
+	}
+	return 3*saturatedCount >= 2*reportCount
 }
 
 // selectWaveSpans returns the uncovered spans of base before the index coveredEnd, which is 0 if they are unknown.

@@ -44,6 +44,8 @@ type Push struct {
 	// End, unless 0, is the index of the sender's History up to which the link has now described its ring.
 	End  uint64      `cbor:"5,keyasint,omitempty"`
 	Wave *waveHeader `cbor:"6,keyasint,omitempty"`
+	// IsSaturated, with End, means that the sender's machine is saturated.
+	IsSaturated bool `cbor:"20,keyasint,omitempty"`
 }
 
 // waveHeader has the fields of a replica.Wave beside its records.
