@@ -51,7 +51,22 @@ The last row also has other changes, to refill above all.
 
 - We expected overloaded hosts to batch the frames by themselves. With pushes every 5 ms, the hosts next to the root fell behind in the simulated mass failure, and 7 of 10 seeds needed over 4 s to converge, against 3 before. Each wave now grants 12 quick pushes, so a late ancestor receives fewer.
 - An interval in proportion to a wave's size does not follow the load: it stays at its minimum until the rate exceeds a full wave a second. The pace follows the rate of records instead.
-- That rate did not show saturated processors, so the root also watches its own timer. A saturated root therefore slows the whole fleet to the former pace, and a root on an idle machine does not notice saturated ones.
+- That rate did not show saturated processors, so hosts also watch their own timers. At first only the root did; see below.
+
+## Among 16,000 daemons
+
+One run of `zones` on 1a9b86d6, on 140 machines with 15% steal time and 30 to 80 ms between sites, **was worse than 6a547762**, which had run at 11% and without delay:
+
+| | 6a547762 | 1a9b86d6 |
+|---|---|---|
+| Last host: median, p99, s | 2.3, 7.5 | 3.2, 16.4 |
+| Processor time, % of a core | 0.75 | 1.21 |
+| Sent, kB/s | 10.9 | 17.2 |
+
+- **The run never had frequent waves (shown).** The root's machine had 44% steal time, so the root counted as saturated, and slowed 130 of its 133 waves in the measured 131 s. Steady load took 1.1 s, as before. The waves now slow down only if two thirds of the root's children report saturation too. On one saturated core, 90 daemons still slowed all 22 waves. No large run has checked this change.
+- **One machine made the tail (shown).** It had 64% steal time, and was last for 92% of the records that took over 5 s. No parent helps a host that does not run.
+- **The processor time is not explained.** With one wave a second, it was not the waves' rate. On machines with under 10% steal time, hosts used 1.05% without a backup parent and 1.07% with three or more. The two sites with the fewest pulls used 1.12%. The ring ended with 124,600 ranges instead of about 98,000, and a third more records were timed, so more records are a likely part. Frequent waves will add to it.
+- **Backup parents cause pulls.** Hosts adopted 22,063 of them. In the worst site a host pulled 13,000 records that it had already, a tenth of what it was sent. Whether they shortened the delay is unknown.
 
 ## Checkpoints
 
