@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/codec"
+	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -204,4 +205,33 @@ func TestBusyMachineAwaitsALateAcknowledgementInsteadOfDialing(t *testing.T) {
 	f.network.DatagramLossShare = 1
 	delays, _ = f.sendMessage(f.local[1], messaging.KindClaimRequest)
 	require.Len(t, delays, 1)
+}
+
+// natTransport models a peer behind NAT: no datagram or SYN reaches its endpoint.
+type natTransport struct{ *network.Transport }
+
+func (natTransport) SendDatagram(string, []byte, uint64) bool { return true }
+
+func (t natTransport) Dial(_ string, timeout time.Duration) env.LinkID {
+	return t.Transport.Dial("unreachable:7946", timeout)
+}
+
+// N631: the grant was queued on a dial that never completed.
+func TestReplyToADatagramTakesTheLinkOfASenderBehindNAT(t *testing.T) {
+	f := startDatagramFleet(t, replica.MaxVersion)
+	owner, sentAt := f.remote[0], f.scheduler.Now()
+	owner.links.Transport = natTransport{owner.listener}
+	messaging.Register(owner, messaging.KindClaimRequest, func(claimant hostid.Node, _ *int) error {
+		owner.Send(claimant, messaging.KindGrant, 1)
+		return nil
+	})
+	var delays []time.Duration
+	messaging.Register(f.origin, messaging.KindGrant, func(hostid.Node, *int) error {
+		delays = append(delays, f.scheduler.Now()-sentAt)
+		return nil
+	})
+	f.origin.Send(owner.peer.Node, messaging.KindClaimRequest, 1)
+	f.runFor(time.Second)
+	require.Len(t, delays, 1)
+	require.Less(t, delays[0], router.DatagramDialDelay+7*interSiteDelay)
 }

@@ -149,6 +149,25 @@ func (d *datagramRouter) handleAcknowledgement(datagram *link.Datagram) {
 	}
 }
 
+// redirectReplies acts if the origin of m has repeated it on source after its datagram. The origin may be behind NAT,
+// which no datagram or dial passes, so the unacknowledged messages that wait for a dial to it move to source.
+func (d *datagramRouter) redirectReplies(source *link.Link, m *link.Message) {
+	if isRepeated, _ := d.delivered.GetEntry(messageID{m.Origin, m.Sequence}); !isRepeated || source.IsClosed || source.Peer.Node != m.Origin {
+		return
+	}
+	dial := link.Find(d.links.Direct, m.Origin)
+	if dial == nil {
+		return
+	}
+	for _, queued := range d.queues.TakeMessages(&dial.Unsent) {
+		if sent, found := d.sent.GetEntry(queued.Sequence); found && queued.Origin == d.Self.Node && !sent.isAcknowledged {
+			d.sendOrQueue(source, queued)
+		} else {
+			d.queues.QueueMessage(&dial.Unsent, queued)
+		}
+	}
+}
+
 // recordDelivery returns false if m has already been delivered, as a datagram or over a link.
 func (d *datagramRouter) recordDelivery(m *link.Message) bool {
 	if !m.Kind.MayUseDatagram() || m.Scope != 0 {

@@ -208,6 +208,7 @@ func (r *Router) RouteMessage(source *link.Link, m *link.Message) {
 		r.CountEvent("overlay.hop_limits_reached")
 	}
 	if m.IsAddressedTo(r.Self.Node) {
+		r.datagrams.redirectReplies(source, m)
 		r.deliverMessage(m)
 	}
 }
