@@ -1,12 +1,14 @@
 package refill_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/protocol/refill/transfer"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -38,4 +40,32 @@ func TestBurstOfASuspendedHostWaitsForOneQuorumWrite(t *testing.T) {
 	require.Equal(t, startCount, host.AllocateMany(startCount))
 	require.False(t, host.Node.Membership.IsEligible())
 	require.Less(t, cluster.Now()-startTime, 2*writeLatency)
+}
+
+// N634: the reports of the failed hosts still cover the site when the other site's orders arrive.
+func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses(t *testing.T) {
+	t.Parallel()
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/20", 30, 4)
+	voters := others[0].Node.Replica.Epoch(others[0].ID().Domain).Voters
+	failed := slices.DeleteFunc(slices.Clone(others), func(host *simulator.Host) bool { return !voters.Contains(host.ID().Node) })[:len(voters)/2+1]
+	for _, host := range failed {
+		host.CutPower()
+	}
+	survivors := slices.DeleteFunc(slices.Concat(matchmakers, others), func(host *simulator.Host) bool { return slices.Contains(failed, host) })
+	freeCount := 0
+	for _, host := range survivors {
+		freeCount += refilltest.CountFree(host)
+	}
+	for _, host := range cluster.Hosts[30:] {
+		for range refilltest.CountFree(host) + 300 {
+			host.AllocateNext()
+		}
+	}
+	cluster.RunFor(10 * time.Second)
+	var pending transfer.Grant
+	for _, host := range survivors {
+		pending.Records = append(pending.Records, host.Node.Membership.PendingExports()...)
+	}
+	require.Positive(t, pending.CountAddresses(), "no export was attempted")
+	require.LessOrEqual(t, pending.CountAddresses(), freeCount/16)
 }

@@ -85,13 +85,14 @@ func (q *exportQueue) enqueueExport(offsets *block.Set, recipient ownership.Reci
 }
 
 // SetCoverageCheck sets a function that reports whether most hosts of the site are known to be in reach.
-// That counts as evidence of a quorum, like a recent export.
+// That counts as evidence of a quorum only for exports to the own site's suspended hosts, because it outlasts a cut.
 func (s *Sender) SetCoverageCheck(isSiteCovered func() bool) { s.exports.isSiteCovered = isSiteCovered }
 
 // computeBatchLimit returns the number of addresses that may start their export now.
 func (q *exportQueue) computeBatchLimit() int {
 	pending := Grant{Records: q.host.Member.PendingExports()}
-	hasQuorum := q.host.Now() < q.hasQuorumUntil || q.isSiteCovered()
+	isForOtherSite := func(export *queuedExport) bool { return export.recipient.ID.Domain != q.host.Member.Self().Domain }
+	hasQuorum := q.host.Now() < q.hasQuorumUntil || (q.isSiteCovered() && !slices.ContainsFunc(q.queued, isForOtherSite))
 	switch {
 	case hasQuorum && !q.isStalled() && q.collectOffsets().Count() >= pending.CountAddresses():
 		return int(q.host.State.Plan().Size())
