@@ -17,6 +17,10 @@ import (
 // More are silent only in an overloaded or split site, where the timeouts follow the answers' latency.
 const maxCheckedCount = 512
 
+// maxUndeterminedWait is how much longer a poll waits for an incomplete check of a declared host. The check lasts two
+// round trips from its latest flood, syncs included. If the poll ended first, every round would drop the evidence.
+const maxUndeterminedWait = messaging.MaxPresenceWait
+
 // silentHosts is a round's state of the hosts that it awaits.
 type silentHosts struct {
 	presenceCheck messaging.PresenceCheck
@@ -102,7 +106,11 @@ func (r *round) awaitPresentHosts() bool {
 			connected = append(connected, node)
 		}
 	}
-	if !isAwaited || r.coordinator.environment.Now() >= r.presenceDeadline {
+	deadline := r.presenceDeadline
+	if slices.ContainsFunc(r.declared.Targets, func(node hostid.Node) bool { return r.presences[node] == messaging.Undetermined }) {
+		deadline += maxUndeterminedWait
+	}
+	if !isAwaited || r.coordinator.environment.Now() >= deadline {
 		return false
 	}
 	r.coordinator.countEvent("poll_extended")

@@ -215,3 +215,19 @@ func TestDistantHostWithASlowClockJoins(t *testing.T) {
 	require.True(t, cluster.RunUntil(90*time.Second, joiner.IsServing))
 	require.True(t, cluster.WaitForQuiescence(2*time.Minute))
 }
+
+// N636: the coordinator's syncs delay every report of the presence check, and inviting a borrowed voter floods that check again.
+func TestSlowCoordinatorFencesADestroyedHost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: seed}, 3, 3)
+		cluster.RunFor(time.Minute)
+		voters := listVoters(cluster, sites[0][0])
+		voters[0].Disk.SyncLatency, sites[1][0].Disk.SyncLatency = simulator.MaxSyncLatency, simulator.MaxSyncLatency
+		cluster.SetRoundTrip("a", simulator.MaxRoundTrip, "b")
+		operator, id := voters[1], simulator.DestroyHosts(voters[2])[0]
+		cluster.RunFor(20 * time.Second)
+		operator.RunOnLoop("declare", func() { operator.Node.Membership.DeclareDestroyed(id) })
+		require.True(t, cluster.RunUntil(time.Minute, func() bool { return operator.Node.Membership.HasEnded(id) }), "seed %d", seed)
+	}
+}
