@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -165,5 +167,26 @@ func TestJoinerFetchesTheRingFirstBelowVersion6(t *testing.T) {
 		joiner := s.addPartialHost()
 		s.ErrorIs(joiner.AllocateNext().Wait().Err, allocator.ErrNotReady)
 		s.Zero(s.SumCounters()["overlay.site_tables_first"])
+	})
+}
+
+// N635: the founder needs the joiner as its witness, and the joiner needs a confirmed source for the rest of its replica.
+func TestRebootedHostIsConfirmedBesideOnlyAPartialMember(t *testing.T) {
+	runScript(t, simulator.Options{LargeSiteMemberCount: 1}, func(s *script) {
+		founder := s.AddHost("a")
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		joiner := s.addPartialHost()
+		s.waitUntil("the joiner has a row", func() bool { return len(founder.Node.Replica.Epochs()[0].Members) == 2 })
+		s.True(joiner.Node.Replica.IsPartial())
+		founder.Reboot()
+		var violation error
+		if !s.RunUntil(2*time.Minute, founder.Node.Verifier.IsConfirmed) {
+			violation = fmt.Errorf("the founder is unconfirmed, and the joiner's IsPartial is %t", joiner.Node.Replica.IsPartial())
+		}
+		knownbug.ExpectFailure(t, "N635", violation, "unconfirmed, and the joiner's IsPartial is true")
+		s.NoError(founder.ConfirmState().Wait().Err)
+		s.requireRecovery()
+		s.False(joiner.Node.Replica.IsPartial())
 	})
 }
