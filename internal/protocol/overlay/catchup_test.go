@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/knownbug"
 )
 
 // fragmentRing makes all hosts together write about recordCount records.
@@ -57,6 +59,16 @@ func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
 	t.Parallel()
 	ratio := measureOverloadedRestart(t, func(f *fleet) []*host { return f.shuffleDescendants()[:7] })
 	assert.LessOrEqual(t, ratio, 2.0, "records pulled for each new one")
+}
+
+func TestOverloadedHostsPullLittleMoreThanWhatTheyLackAfterTheRootsCrash(t *testing.T) {
+	t.Parallel()
+	ratio := measureOverloadedRestart(t, func(f *fleet) []*host { return append(f.shuffleDescendants()[:6], f.findRoot()) })
+	var violation error
+	if ratio > 2 {
+		violation = fmt.Errorf("the hosts pulled %.1f records for each new one, expected at most 2", ratio)
+	}
+	knownbug.ExpectFailure(t, "N626", violation, "records for each new one")
 }
 
 // Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.

@@ -49,8 +49,8 @@ func TestRecordsOfALoadedFleetWaitOnlyForTheNextWave(t *testing.T) {
 	f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
 	f.runGrants(50, 15*time.Second)
 	delays := f.measureSpread(func() { f.runGrants(50, 5*time.Second) })
-	assert.Less(t, delays[len(delays)/2], gossip.WaveInterval/2+3*interSiteDelay)
-	assert.Less(t, delays[len(delays)-1], gossip.WaveInterval+4*interSiteDelay)
+	assert.Less(t, delays[len(delays)/2], 135*time.Millisecond+3*interSiteDelay)
+	assert.Less(t, delays[len(delays)-1], 270*time.Millisecond+4*interSiteDelay)
 	assert.Zero(t, f.counters["overlay.backup_parents_adopted"])
 }
 

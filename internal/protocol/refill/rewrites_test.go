@@ -1,7 +1,6 @@
 package refill_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -57,17 +56,10 @@ func TestHostsAgreeBetweenRewrites(t *testing.T) {
 func TestIdleHostsRewriteWhileOthersTransferSpace(t *testing.T) {
 	cluster, donors := startImporters(t)
 	offset := donors[0].Node.Replica.Ring().ListOwnedRanges(donors[0].ID())[0].First + 190
-	state := cluster.Hosts[0].Node.Replica.Ring()
-	earlier := slices.Collect(state.Ranges(state.Span()))
 	for range 60 {
 		offset++
 		require.NoError(t, donors[1].Import(offset).Wait().Err)
 		cluster.RunFor(time.Second)
 	}
-	// A fragment that has returned to the other site meanwhile is a new export, whose rewrite is not due yet.
-	for _, record := range earlier {
-		for current := range state.Ranges(record.Span) {
-			require.False(t, record.Kind() == ring.Export && current.Register == record.Register, "no host has rewritten %v", record)
-		}
-	}
+	require.Zero(t, countExports(cluster))
 }

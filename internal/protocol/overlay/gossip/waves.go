@@ -21,8 +21,8 @@ import (
 // A wave also tells each child up to which index of the child's History it includes that child's ring.
 // So every host knows which of its changes a wave may lack, and a pull fetches only those (see catchUp).
 const (
-	// minWaveInterval applies to a short burst, and WaveInterval to lasting load. Every wave wakes every host.
-	minWaveInterval, WaveInterval = 100 * time.Millisecond, 270 * time.Millisecond
+	// minWaveInterval applies to a short burst, and loadedWaveInterval to lasting load. Every wave wakes every host.
+	minWaveInterval, loadedWaveInterval = 100 * time.Millisecond, 270 * time.Millisecond
 	// fullWaveInterval follows a wave of waveSpanCount under lasting load. The interval of a smaller wave is proportional.
 	fullWaveInterval = time.Second
 	// waveSpanCount limits a wave to about 30 kB, half of what a link of 512 kbit/s carries in a second.
@@ -165,7 +165,7 @@ func (w *waveRelay) startWave() {
 
 // computeInterval returns the time between two small waves under the present load.
 func (w *waveRelay) computeInterval() time.Duration {
-	return time.Duration(min(w.load.getSlowdown()*float64(WaveInterval), float64(fullWaveInterval)))
+	return time.Duration(min(w.load.getSlowdown()*float64(loadedWaveInterval), float64(fullWaveInterval)))
 }
 
 // selectPace returns the intervals that follow a wave of spanCount spans. Not even a burst may exceed the rate of a thin link.
