@@ -26,6 +26,33 @@ The hosts share one /12 in 8 zones. It is 80% to 92% full, at 2,000 starts a sec
 
 Nearly every move of an address counts as starved, because it needs three round trips of 2 to 3 ms and several syncs. The other starved starts were in the burst, or on joiners. Most late starts waited for no peer: a bare fdatasync took 20 to 34 ms at p99 on these machines. The four machines that logged most of the refusals in `zones` lost up to three quarters of their time to steal.
 
+### On commit 40fa8bac
+
+The hosts share one /12 in 8 zones. It is 80% to 92% full, at 2,000 starts a second, of which 3% move an address from another host. A burst adds 98,000 containers, and 1,600 hosts join within a minute. `zones-faults` adds a mass failure during the burst, which hits 2,060 hosts, and a split during the joins. Each preset ran once on 140 machines, with about 485,000 measured starts, on commit 40fa8bac.
+
+| Measure | `zones` | `zones-faults` | Target for `zones` |
+|---|---|---|---|
+| Duplicates; losses | 0; 0 | 0; 0 | 0 |
+| Refusals; of those, needless | 17; **10** | 464; **44** | 0 needless |
+| Slowest refusal, s | **2.7** | **2.6** | < 2 |
+| Starved in the worst 10 s, % | **3.0** | 13.8 | ≤ 0.1 |
+| Starved overall, % | 1.6 | 2.1 | |
+| Of the starts that accept any address, % | 0.09 | 0.65 | |
+| Late overall, % | 10.8 | 10.6 | |
+| Median start, ms | 1.5 | 1.5 | |
+| Mean CPU per daemon, % of a core | 0.75 | 0.94 | ≤ 0.8 |
+| Sent per daemon, kB/s | 10.9 | 13.8 | ≤ 14 |
+| Largest peak memory of a daemon, MB | 57 | 60 | ≤ 64 |
+| Starts that reuse an address within its delay; within 10 s, % | 26; 1.88 | 26; 2.1 | ≤ 2 within 10 s |
+| From a joiner's start to its first address, median; p99, s | 0.77; **4.0** | 0.85; 5.8 | ≤ 3 at p99 |
+| A record to the last host, median; p99, s | 2.3; 7.5 | 5.7; 13.0 | |
+| Agreement after the heal, for one record in seven, s | | 9.3; the testbed [reports a failure](where-the-time-went.md#zones-faults) | |
+| Steal time, mean; worst machine, % | 11; 60 | 10; 55 | |
+
+Nearly every move of an address counts as starved, because it needs three round trips of 2.4 ms and several syncs. Moves are 95% of the starved starts of `zones`, and the others were nearly all in the burst. Most late starts waited for no peer: a bare fdatasync took 29 ms at p99 on these machines. In seconds with under 1% steal, 0.5% of the local starts were late, and a joiner's p99 was 1.2 s.
+
+The needless refusals of `zones` came from two machines that were losing over 70% of their time to steal, as did 15 of those of `zones-faults` from one. **The other 29 came from one bursting host on a healthy machine, 3 to 4 s after the mass failure** ([known issues](../docs/known-issues.md)). [Where the time goes](where-the-time-went.md) compares each phase with its limit, and shows at which start rate and fill a fleet breaks.
+
 ## A mass failure during a burst
 
 The block is at most 89% full. While 200 of 1,800 hosts start 500 containers each, 150 hosts pause for 10 s, 150 lose power for 10 s and 100 are destroyed.
@@ -54,6 +81,21 @@ Was that a regression against d25c0967, which had no needless refusal on another
 | Mean CPU per daemon, % of a core | **0.80, 1.45, 1.45** | **0.66, 0.66, 0.70** |
 | Frames per host and second | **19.3, 31.1, 30.6** | **17.3, 17.8, 17.6** |
 | Processor time in use in the worst 5 s, % | 99, 100, 100 | 80, 77, 82 |
+
+### Shortly before commit 6a547762
+
+| Measure | 36 machines, commit f6da04c7 | One machine | Target |
+|---|---|---|---|
+| Refusals | 0 | 1,504, 267, 293 | |
+| Of those, needless | 0 | **31**, 0, 0 | 0 |
+| Slowest refusal, s | | **2.4**, 1.8, 1.8 | < 2 |
+| Starved on hosts without a fault, % | 0.15 | 0.15, 0.06, 0.05 | ≤ 0.5 on 36 machines |
+| Agreement after the heal, s | 0.65 | 1.2, 1.3, 1.2 | ≤ 10 |
+| Mean CPU per daemon, % of a core | 2.6 | **0.72, 0.64, 0.66** | ≤ 0.6 on one machine |
+| Frames per host and second | 27 | **18.5, 17.9, 17.6** | ≤ 15 on one machine |
+| Sent per host, kB/s | 27 | 10.5, 8.4, 9.0 | |
+
+Those three runs used a seed on which we had tuned, and no host without a fault refused a start. On the fresh seed 9417, three runs refused 401, 1,935 and 241 starts; **the second had 254 needless refusals, after up to 2.5 s**. One run of 4c224661 had 23,234. The burst saturates the one machine. Where other tenants took part of that time, [two of three runs](#a-mass-failure-during-a-burst) had **1,106 and 2,124 needless refusals, after up to 3.1 s**.
 
 ## Under faults
 

@@ -1,6 +1,6 @@
 # A joiner serves before it has the ring
 
-**Problem.** Among 16,000 hosts, a joiner's first address took [0.77 s at the median](where-the-time-goes.md). The limit is 0.057 s, and the target 0.12 s. A model did this work.
+**Problem.** Among 16,000 hosts, a joiner's first address took [0.77 s at the median](where-the-time-went.md). The limit is 0.057 s, and the target 0.12 s. A model did this work.
 
 **Result.** With the state of 16,000 hosts on one machine, the median fell from between 463 and 696 ms to between 102 and 133 ms. Two of three runs meet the target. No figure here is from 16,000 daemons.
 

@@ -1,6 +1,6 @@
 # A mass join among 16,000 hosts
 
-**Problem.** In `zones`, 1,600 hosts join within a minute. The last run on 140 machines before these changes, [on e2652841](where-the-time-goes.md), had:
+**Problem.** In `zones`, 1,600 hosts join within a minute. The last run on 140 machines before these changes, [on e2652841](where-the-time-went.md), had:
 
 | Measure | Result |
 |---|---|

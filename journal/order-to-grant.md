@@ -114,6 +114,8 @@ The waits are shorter, but there are no fewer. Why is not traced.
 
 A warm-up that fills the block to 99% in 1.3 s saturates those cores. It had 420, 177 and 344 refusals, against 121, 45 and 406 before, none provably needless. Repeated timeouts have since halved the orders in flight, and failures lengthen a delay; that warm-up was not repeated.
 
+**On 16 machines the gain is real.** With the old and the new fleet side by side, `fill-ramp` starved 0.31% instead of 1.7% at 97% full, and 13% instead of 37% at 99% ([the runs](where-the-time-goes.md#a-nearly-full-block)). So both changes stay.
+
 ## What stands in the way
 
 The targets of 0.3% and 5% are missed in the simulation, and the median wait meets its target only there. Of the starts that wait at 99%, a fifth takes over 10 ms, and a host is stalled for 15% of the time: we infer that most of them wait for their own machine. So only fewer waits would help. With 0.65 free addresses per host and this spread of demand, 13% would wait even if each address were on one of the busiest hosts. Today 28% do, because a container count only estimates a host's rate, and the stocks hold a part of the addresses.

@@ -1,6 +1,6 @@
 # N467: a bursting host is refused after a quarter of its site falls silent
 
-**Found by.** A model, in one run of `zones-faults --seed 1963966` on 40fa8bac, with 16,000 daemons on 140 machines. [The run](../where-the-time-goes.md#zones-faults) failed the verdict `refusal`.
+**Found by.** A model, in one run of `zones-faults --seed 1963966` on 40fa8bac, with 16,000 daemons on 140 machines. [The run](../where-the-time-went.md#zones-faults) failed the verdict `refusal`.
 
 **Symptom.** In the smallest site, 228 of 914 hosts were paused or lost power, among them 11 of its 31 matchmakers. One host there was starting 50 containers a second. From 2.6 to 5.4 s after the failure, its starts waited for up to 1.4 s, and 29 were refused with `no_space`. It then recovered, while the silent hosts were still absent. The running hosts of its site had about 8 free addresses each.
 

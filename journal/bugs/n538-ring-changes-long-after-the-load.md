@@ -1,6 +1,6 @@
 # N538: the ring keeps changing long after the load (open)
 
-**Found by.** A model that measured [16,000 daemons](../where-the-time-goes.md) of commit 6a547762.
+**Found by.** A model that measured [16,000 daemons](../where-the-time-went.md) of commit 6a547762.
 
 **Symptom.** After the load had ended, the ring still changed about every 5 s until the end of each run. The simulator shows the same period after 40 s of uneven load. With 50 hosts, the last change came 85 to 126 s after the load on six seeds. With 200 hosts it came after up to 210 s on three. Each of those fleets then rested. No run shows whether 16,000 hosts do.
 

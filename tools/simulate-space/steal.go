@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// Stalls are log-normal, with a median of 6 ms and a p99 of 130 ms, like the fdatasync probes of journal/where-the-time-goes.md.
+	// Stalls are log-normal, with a median of 6 ms and a p99 of 130 ms, like the fdatasync probes of journal/where-the-time-went.md.
 	stallSigma        = 1.3
 	meanStallDuration = 15 * time.Millisecond
 	// maxBurstStallDuration applies to a bursting host, whose local starts bypass the event loop and so would not stall with it.
