@@ -106,6 +106,10 @@ func TestImageThatLacksATransferIsStaleAlthoughWavesAreSlow(t *testing.T) {
 		cluster.RunFor(10 * time.Second)
 		donor, recipient := cluster.Hosts[5], cluster.Hosts[19+seed%2]
 		startSlowWaves(cluster, cluster.Hosts[6:19])
+		// A record then needs over a second to the donor's witnesses, as it does among saturated hosts.
+		for _, host := range cluster.Hosts {
+			host.DelayPushes(250 * time.Millisecond)
+		}
 		cluster.InterceptMessage = func(message *simulator.Message) {
 			if message.Kind != messaging.KindChangeCounts {
 				message.Deliver()
