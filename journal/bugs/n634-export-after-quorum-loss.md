@@ -10,4 +10,4 @@
 
 **Test.** `TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses`. Without the fix, 2,290 addresses are pending, against a limit of 143. `TestBurstOfASuspendedHostWaitsForOneQuorumWrite` shows that the gain remains.
 
-**Cost.** The first burst from another site waits for a trial batch again, as in 6a547762. A suspended host that bursts within seconds of its own site's loss of quorum can still strand what it orders.
+**Cost.** The first burst from another site waits for a trial batch again, as in 6a547762. A suspended host that bursts within seconds of its own site's loss of quorum can still strand what it orders: 672 of 2,861 free addresses in the expected failure `TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddressesBesideASuspendedHost`. That remainder is open.

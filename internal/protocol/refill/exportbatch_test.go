@@ -1,6 +1,7 @@
 package refill_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/protocol/refill/transfer"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -42,10 +44,9 @@ func TestBurstOfASuspendedHostWaitsForOneQuorumWrite(t *testing.T) {
 	require.Less(t, cluster.Now()-startTime, 2*writeLatency)
 }
 
-// N634: the reports of the failed hosts still cover the site when the other site's orders arrive.
-func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses(t *testing.T) {
-	t.Parallel()
-	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/20", 30, 4)
+// burstAfterQuorumLoss cuts the power of most voters, starts a burst on each of bursting, and checks the exports
+// that stay pending. The reports of the failed hosts still cover the site when the orders arrive.
+func burstAfterQuorumLoss(t *testing.T, cluster *simulator.Cluster, matchmakers, others, bursting []*simulator.Host) error {
 	voters := others[0].Node.Replica.Epoch(others[0].ID().Domain).Voters
 	failed := slices.DeleteFunc(slices.Clone(others), func(host *simulator.Host) bool { return !voters.Contains(host.ID().Node) })[:len(voters)/2+1]
 	for _, host := range failed {
@@ -56,7 +57,7 @@ func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses(t *testing.T) {
 	for _, host := range survivors {
 		freeCount += refilltest.CountFree(host)
 	}
-	for _, host := range cluster.Hosts[30:] {
+	for _, host := range bursting {
 		for range refilltest.CountFree(host) + 300 {
 			host.AllocateNext()
 		}
@@ -67,5 +68,21 @@ func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses(t *testing.T) {
 		pending.Records = append(pending.Records, host.Node.Membership.PendingExports()...)
 	}
 	require.Positive(t, pending.CountAddresses(), "no export was attempted")
-	require.LessOrEqual(t, pending.CountAddresses(), freeCount/16)
+	if pending.CountAddresses() > freeCount/16 {
+		return fmt.Errorf("%d of %d free addresses are pending, expected at most a sixteenth", pending.CountAddresses(), freeCount)
+	}
+	return nil
+}
+
+func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses(t *testing.T) {
+	t.Parallel()
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/20", 30, 4)
+	require.NoError(t, burstAfterQuorumLoss(t, cluster, matchmakers, others, cluster.Hosts[30:]))
+}
+
+func TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddressesBesideASuspendedHost(t *testing.T) {
+	t.Parallel()
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/20", 40)
+	suspendHost(cluster, others[0])
+	knownbug.ExpectFailure(t, "N634", burstAfterQuorumLoss(t, cluster, matchmakers, others[1:], others[:1]), "free addresses are pending")
 }
