@@ -23,11 +23,12 @@ A start's limit is a round trip and two syncs, at the medians of the same run's 
 | `mass-failure` on 32 cores: refusals | 3,127, 2,096, 1,586 | **422, 1,466, 1,024** | 0 |
 | A record to the last of 1,800 hosts in those runs, median | 0.78, 0.79, 0.86 s | **0.20, 0.22, 0.21 s** | 0.2 s |
 | A daemon's processor time in those runs | 0.74%, 0.69%, 0.68% | 0.70%, 0.77%, 0.73% | 1.2 times |
+| The same two in `fleet` | 0.98, 1.00, 0.75 s; 0.25%, 0.23%, 0.24% | 0.19, 0.12, 0.14 s; 0.29%, 0.28%, 0.29% | 0.2 s; 1.2 times |
 | A record to the last of 16,000 hosts, p99 | (7.5 s) | **16 s** | 1 s |
 | A daemon's processor time in that run | (0.75%) | **1.21%** | 1.2 times |
 | A joiner's first address among 16,000, median | (0.77 s) | **0.25 s** | 0.12 s |
 
-The runs of `mass-failure --seed 20276` alternated with 1a9b86d6 on one quiet machine, without delay. Their needless refusals were 308, 238 and 0 before, and 0, 20 and 0 after. On seed 60712, commit 4c475138, which precedes the changes, refused 809, 911 and 1,469 starts, against 5,414 (at 13% steal), 674 and 99 for 6a547762. So the seed and the run matter as much as the commit.
+The runs of `mass-failure --seed 20276` alternated with 1a9b86d6 on one quiet machine, without delay. Their needless refusals were 308, 238 and 0 before, and 0, 20 and 0 after. On seed 60712, commit 4c475138, which precedes the changes, refused 809, 911 and 1,469 starts, against 5,414 (at 13% steal), 674 and 99 for 6a547762. So the seed and the run matter as much as the commit. The runs of `fleet` alternated with 257c41f8 in the same way. A host sent 10.3 to 11.2 frames a second instead of 8.5 to 8.6, and 7 to 11 of 20,170 starts were late instead of 0 to 2.
 
 ## The burst, with a machine for each bursting host
 
