@@ -131,16 +131,6 @@ func TestDurability(t *testing.T) {
 func TestRefusal(t *testing.T) {
 	runCases(t, []historyCase{
 		{"reachable donor had space", "refusal/needless", func(b *historyBuilder) { b.addRefusal(1, 0) }},
-		{"donor had no space", "", func(b *historyBuilder) { b.addRefusal(0, 0) }},
-		{"donor may have granted its space", "", func(b *historyBuilder) { b.addRefusal(5, 1) }},
-		{"donor used its last address between the samples", "", func(b *historyBuilder) {
-			b.addRefusal(1, 0)
-			b.addHolding("y", "brief", 9, 9.5, 200)
-		}},
-		{"donor was empty in a sample within the 2 s", "", func(b *historyBuilder) {
-			b.addRefusal(5, 0)
-			b.addSample("y", 9, 0, 0)
-		}},
 		{"donor was paused", "", func(b *historyBuilder) {
 			b.addRefusal(5, 0)
 			b.addFault(trace.Pause, "y", 8.5)

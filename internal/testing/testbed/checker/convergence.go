@@ -85,6 +85,10 @@ func (r *run) checkHeal(verdict *Verdict, partition partitionPeriod, connected I
 	if isTimed {
 		report.RecordCount, report.RecordDuration = r.measureRecordsInTransit(heal.At, true)
 	}
+	if report.IsObserved {
+		// A common digest covers every earlier record, whenever a host logged it.
+		report.RecordDuration = min(report.RecordDuration, heal.SentAt()+report.Duration-heal.At)
+	}
 	haveRecordsArrived := isTimed && heal.At+transitDuration <= min(deadline, connected.Until)
 	report.IsProven = report.IsObserved || haveRecordsArrived
 	if report.IsObserved || deadline > connected.Until {

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"ringlet/internal/testing/testbed/history"
 	"ringlet/internal/testing/testbed/localapi"
@@ -15,11 +16,13 @@ const (
 	donorBucket = 50 * history.Millisecond
 )
 
-// donor is a host that provably had freeCount free addresses during a window.
-type donor struct {
-	host      *host
-	freeCount int
-	canGrant  bool
+// supply describes the hosts that ran, and that a recipient reached, throughout a window.
+type supply struct {
+	// freeCount addresses could have been granted to the recipient. withoutQuorumCount more were
+	// in sites that may have been unable to export them.
+	freeCount, withoutQuorumCount int
+	// isWholeFleet means that every host that may have owned an address could have granted it.
+	isWholeFleet bool
 }
 
 type requestKind struct {
@@ -31,17 +34,20 @@ type requestKind struct {
 // kind that may have taken effect.
 type requestTimes struct{ sent, done []history.Microseconds }
 
-// donorFinder finds the proof that a refusal was needless.
+// donorFinder counts the free addresses beside a refusal.
 type donorFinder struct {
 	run         *run
+	getUses     func() *useIndex
 	timesByKind map[requestKind]requestTimes
-	results     map[donorQuery]donor
+	results     map[donorQuery]supply
 }
 
 // donorQuery covers all recipients of one site that the partitions treat alike.
 type donorQuery struct {
 	location
 	poolBucket
+	// unsampled is the recipient if its own samples do not cover the window.
+	unsampled *host
 }
 
 // location determines whom a host reaches during a window.
@@ -68,63 +74,74 @@ type poolBucket struct {
 }
 
 func newDonorFinder(r *run) *donorFinder {
-	return &donorFinder{r, map[requestKind]requestTimes{}, map[donorQuery]donor{}}
+	uses := sync.OnceValue(func() *useIndex { return newUseIndex(r, needlessWindow+donorBucket+2*r.skew) })
+	return &donorFinder{r, uses, map[requestKind]requestTimes{}, map[donorQuery]supply{}}
 }
 
-// findDonor returns a host that recipient could reach, and that had free space in pool,
-// throughout needlessWindow before refusedAt. It prefers one that could grant.
-func (f *donorFinder) findDonor(recipient *host, pool string, refusedAt history.Microseconds) donor {
-	bucket := refusedAt - refusedAt%donorBucket
+// findSupply returns what refused, a request of recipient, could have got. The faults of recipient itself excuse nothing.
+func (f *donorFinder) findSupply(recipient *host, refused request) supply {
+	bucket := refused.Until - refused.Until%donorBucket
 	window := Interval{bucket - needlessWindow - f.run.skew, bucket + donorBucket + f.run.skew}
-	if !recipient.wasServing(window) {
-		return donor{}
+	query := donorQuery{f.run.getLocation(recipient, window), poolBucket{refused.pool, bucket}, nil}
+	if !recipient.wasSampled(window) {
+		query.unsampled = recipient
 	}
-	query := donorQuery{f.run.getLocation(recipient, window), poolBucket{pool, bucket}}
-	best, isCached := f.results[query]
+	found, isCached := f.results[query]
 	if !isCached {
-		best = f.searchHosts(recipient, pool, window)
-		f.results[query] = best
+		found = f.sumHosts(recipient, refused.pool, window)
+		f.results[query] = found
 	}
-	return best
+	if !refused.claimed.IsValid() {
+		return found
+	}
+	isFree, owner := f.getUses().inspectClaim(refused)
+	isOwnerReachable := owner != nil && owner.wasServing(window) && f.run.wereConnected(recipient, owner, window) &&
+		(owner.Site == recipient.Site || f.run.hadQuorum(owner, window))
+	if isFree && (found.isWholeFleet || isOwnerReachable) {
+		return supply{freeCount: 1}
+	}
+	return supply{}
 }
 
-// searchHosts tries the site of recipient first, whose hosts need no quorum to grant.
-func (f *donorFinder) searchHosts(recipient *host, pool string, window Interval) (best donor) {
-	lacksQuorum := map[location]bool{}
-	for _, isSameSite := range []bool{true, false} {
-		for _, h := range f.run.hosts {
-			if (h.Site == recipient.Site) != isSameSite {
-				continue
-			}
-			freeCount := f.boundFreeCount(h, pool, window)
-			if freeCount <= 0 || !f.run.wereConnected(recipient, h, window) {
-				continue
-			}
-			key := f.run.getLocation(h, window)
-			if isSameSite || (!lacksQuorum[key] && f.run.hadQuorum(h, window)) {
-				return donor{h, freeCount, true}
-			}
-			best, lacksQuorum[key] = donor{h, freeCount, false}, true
+// sumHosts needs the hosts' own counts only if some host was out of reach, because the history does not say who owned what.
+func (f *donorFinder) sumHosts(recipient *host, pool string, window Interval) supply {
+	found := supply{isWholeFleet: true}
+	hadQuorum := map[location]bool{}
+	for _, h := range f.run.hosts {
+		if h.stateLosses.overlapsInterval(Interval{-never, window.Until}) {
+			found.isWholeFleet = false
+		}
+		if h == recipient && !h.wasSampled(window) || !h.mayOwnSpace(window) {
+			continue
+		}
+		if !h.wasSampled(window) || !f.run.wereConnected(recipient, h, window) {
+			found.isWholeFleet = false
+			continue
+		}
+		key := f.run.getLocation(h, window)
+		if _, isKnown := hadQuorum[key]; !isKnown {
+			hadQuorum[key] = h.Site == recipient.Site || f.run.hadQuorum(h, window)
+		}
+		if count := max(0, f.boundFreeCount(h, pool, window)); hadQuorum[key] {
+			found.freeCount += count
+		} else {
+			found.withoutQuorumCount, found.isWholeFleet = found.withoutQuorumCount+count, false
 		}
 	}
-	return best
+	if unheldCount := f.getUses().countUnheld(pool, window); found.isWholeFleet || unheldCount < found.freeCount {
+		found.freeCount = unheldCount
+	}
+	return found
 }
 
-// boundFreeCount returns a lower bound on the free count of h throughout
-// window, which consecutive samples must cover.
+// boundFreeCount returns a lower bound on the free count of h throughout window, which its samples
+// must cover. Only a host that gave its space away and got other space, between two samples, can have had less.
 func (f *donorFinder) boundFreeCount(h *host, pool string, window Interval) int {
 	samples := h.listSamplesAround(window)
-	if len(samples) == 0 || !h.wasServing(Interval{samples[0].From, samples[len(samples)-1].Until}) {
-		return 0
-	}
 	bound := samples[0].countFree(pool)
 	for index, after := range samples[1:] {
 		before := samples[index]
-		if after.grantCount != before.grantCount || after.ownedCount != before.ownedCount {
-			return 0
-		}
-		// No space moved, so only the host's own requests changed the count. The
-		// bound from the later sample also covers space reserved for an export.
+		// The first bound holds if the host gave nothing, and the second if it received nothing.
 		bound = min(bound,
 			before.countFree(pool)-f.countRequests(requestKind{h, false}, Interval{before.From, min(after.Until, window.Until)}),
 			after.countFree(pool)-f.countRequests(requestKind{h, true}, Interval{max(before.From, window.From), after.Until}))

@@ -31,9 +31,9 @@ type request struct {
 // sample was true at some instant of its Interval.
 type sample struct {
 	Interval
-	freeCount, ownedCount, rangeCount int
-	grantCount                        int64
-	pools                             []localapi.PoolStatus
+	freeCount, rangeCount int
+	grantCount            int64
+	pools                 []localapi.PoolStatus
 }
 
 type digestObservation struct {
@@ -196,6 +196,27 @@ func (h *host) wasDown(period Interval) bool {
 // wasServing reports whether the daemon ran and served throughout period.
 func (h *host) wasServing(period Interval) bool {
 	return !h.wasDown(period) && !h.starting.overlapsInterval(period)
+}
+
+// wasSampled reports whether the daemon served throughout period, and answered a sample on each side of it.
+func (h *host) wasSampled(period Interval) bool {
+	return h.wasServing(period) && h.listSamplesAround(period) != nil
+}
+
+// mayOwnSpace is false before the host's join, and after its leave or reclaim.
+func (h *host) mayOwnSpace(period Interval) bool {
+	hasLeft := h.leave.Op != "" && h.leave.Message == "" && h.leave.CompletedAt() < period.From
+	return (h.join.Op == "" || h.join.At <= period.Until) && !hasLeft && h.reclaimedAt >= period.From
+}
+
+// measureRunningTime returns the part of period that follows the daemon's last pause in it.
+func (h *host) measureRunningTime(period Interval) history.Microseconds {
+	for _, stopped := range slices.Concat(h.down, h.shard.outages) {
+		if stopped.overlapsInterval(period) {
+			period.From = min(period.Until, stopped.Until)
+		}
+	}
+	return period.Until - period.From
 }
 
 // hasHadFault reports whether the daemon was ever paused, killed or stopped, apart from its upgrade.

@@ -12,24 +12,28 @@ const refusalDeadline = 2 * history.Second
 
 // RefusalCounts classify the refused allocations, warm-up included.
 type RefusalCounts struct {
-	// Needless: a running, mutually reachable host provably had free space
-	// throughout the preceding 2 s.
+	// Needless: an address that the request accepts was free, on a running and mutually
+	// reachable host, throughout the preceding 2 s, or throughout a request for that address.
 	Needless int `json:"needless"`
 	// WithoutQuorum: such a host existed only in another site, which was itself
 	// split or mostly down, so that it may have been unable to export space.
 	WithoutQuorum int `json:"without_quorum"`
-	// WithoutDonor: the samples prove no such host.
+	// WithoutDonor: the history shows no such address.
 	WithoutDonor int `json:"without_donor"`
 	// Unadmitted: the host had not yet joined, had just restarted, or was
 	// suspended and cut off from its site's voters.
 	Unadmitted int `json:"unadmitted"`
-	// Claims asked for a specific address.
+	// Claims asked for a specific address that was held, or whose owner may have been out of reach.
 	Claims int `json:"claims"`
 	// WithoutFault counts, among all classes, those of hosts that no fault hit during the run.
 	WithoutFault int `json:"without_fault"`
+	// ServedLate starts were not refused, but got their address after 2 s, when a CNI plugin has given up.
+	ServedLate int `json:"served_late"`
 	// StorageFailed: the daemon could not write to its disk.
 	StorageFailed int          `json:"storage_failed"`
 	Milliseconds  Distribution `json:"duration_ms"`
+	// FreeAddresses has, for each refusal of any class beside free addresses in reach, their number.
+	FreeAddresses Distribution `json:"free_addresses"`
 }
 
 // checkRefusals checks that each refusal was prompt and necessary, and that no
@@ -37,7 +41,7 @@ type RefusalCounts struct {
 func (r *run) checkRefusals(counts *RefusalCounts, allowsSlowRefusals bool) *Verdict {
 	verdict := newVerdict(Refusal)
 	donors := newDonorFinder(r)
-	var durations []float64
+	var durations, freeCounts []float64
 	for _, h := range r.hosts {
 		for _, allocation := range h.requests {
 			if allocation.isRelease {
@@ -46,18 +50,23 @@ func (r *run) checkRefusals(counts *RefusalCounts, allowsSlowRefusals bool) *Ver
 			if allocation.Outcome == localapi.OK {
 				r.checkAddress(verdict, h, allocation)
 				r.checkPool(verdict, h, allocation)
+				if h.measureRunningTime(allocation.Interval) > refusalDeadline {
+					counts.ServedLate++
+				}
 			}
 			isRefused := isRefusal(allocation.Outcome)
-			if (!isRefused && allocation.Outcome != localapi.Timeout) || h.wasDown(allocation.Interval) {
+			if !isRefused && (allocation.Outcome != localapi.Timeout || h.wasDown(allocation.Interval)) {
 				continue
 			}
-			duration := allocation.Until - allocation.From
+			duration := h.measureRunningTime(allocation.Interval)
 			if isAllowed := isRefused && allowsSlowRefusals; duration > refusalDeadline && !isAllowed {
 				verdict.addViolation("slow: container %q on %q got %s after %v, at %v", allocation.container, h.Name, allocation.Outcome, duration, allocation.Until)
 			}
 			if isRefused {
 				durations = append(durations, duration.Milliseconds())
-				classifyRefusal(verdict, counts, donors, h, allocation)
+				if freeCount := classifyRefusal(verdict, counts, donors, h, allocation); freeCount > 0 {
+					freeCounts = append(freeCounts, float64(freeCount))
+				}
 				if !h.hasHadFault() {
 					counts.WithoutFault++
 				}
@@ -65,9 +74,9 @@ func (r *run) checkRefusals(counts *RefusalCounts, allowsSlowRefusals bool) *Ver
 		}
 	}
 	r.checkOwnership(verdict)
-	counts.Milliseconds = summarizeValues(durations)
-	verdict.Summary = fmt.Sprintf("%d refusals, %d needless, slowest %.0f ms (limit %v)",
-		len(durations), counts.Needless, counts.Milliseconds.Max, refusalDeadline)
+	counts.Milliseconds, counts.FreeAddresses = summarizeValues(durations), summarizeValues(freeCounts)
+	verdict.Summary = fmt.Sprintf("%d refusals, %d beside free addresses, %d needless, slowest %.0f ms (limit %v)",
+		len(durations), len(freeCounts), counts.Needless, counts.Milliseconds.Max, refusalDeadline)
 	return verdict
 }
 
@@ -75,26 +84,26 @@ func isRefusal(outcome localapi.Outcome) bool {
 	return outcome == localapi.NoSpace || outcome == localapi.NotReady || outcome == localapi.AddressInUse || outcome == localapi.StorageFailed
 }
 
-func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinder, h *host, refused request) {
+// classifyRefusal returns the number of free addresses that were in reach.
+func classifyRefusal(verdict *Verdict, counts *RefusalCounts, donors *donorFinder, h *host, refused request) int {
+	found := donors.findSupply(h, refused)
 	switch {
 	case refused.Outcome == localapi.StorageFailed:
 		counts.StorageFailed++
-	case refused.claimed.IsValid():
-		counts.Claims++
 	case h.starting.overlapsInterval(refused.Interval) || cannotBeReadmitted(donors, h, refused):
 		counts.Unadmitted++
+	case found.freeCount > 0:
+		counts.Needless++
+		verdict.addViolation("needless: container %q on %q got %s at %v, while at least %d suitable addresses were free on reachable hosts: %q",
+			refused.container, h.Name, refused.Outcome, refused.Until, found.freeCount, refused.Message)
+	case refused.claimed.IsValid():
+		counts.Claims++
+	case found.withoutQuorumCount > 0:
+		counts.WithoutQuorum++
 	default:
-		switch found := donors.findDonor(h, refused.pool, refused.Until); {
-		case found.host == nil:
-			counts.WithoutDonor++
-		case !found.canGrant:
-			counts.WithoutQuorum++
-		default:
-			counts.Needless++
-			verdict.addViolation("needless: container %q on %q got %s at %v, while the reachable host %q had at least %d free addresses: %q",
-				refused.container, h.Name, refused.Outcome, refused.Until, found.host.Name, found.freeCount, refused.Message)
-		}
+		counts.WithoutDonor++
 	}
+	return found.freeCount
 }
 
 // cannotBeReadmitted reports whether h refused because it is suspended, and the

@@ -60,7 +60,7 @@ func (r *run) checkRings(verdict *Verdict) {
 // checkCoverage accepts a ring without an added block unless isFinal, since a host may learn of it late.
 func (r *run) checkCoverage(verdict *Verdict, ranges []localapi.Range, isFinal bool) {
 	for _, block := range r.blocks {
-		isRequired := block.from == -never || (isFinal && block.isConfirmed)
+		isRequired := block.from == -never || (isFinal && block.confirmedAt != never)
 		if !isRequired && (len(ranges) == 0 || !block.Contains(ranges[0].First)) {
 			continue
 		}

@@ -199,7 +199,7 @@ func (r *run) addHostRecord(record history.Record) error {
 	case history.Sample:
 		h.shard.sampledAt = max(h.shard.sampledAt, record.At)
 		if status := record.Status; status.IsServing() {
-			h.samples = append(h.samples, sample{period, status.FreeCount, status.OwnedCount, status.RangeCount, record.GrantCount, status.Pools})
+			h.samples = append(h.samples, sample{period, status.FreeCount, status.RangeCount, record.GrantCount, status.Pools})
 		}
 	case history.Digest:
 		h.digests = append(h.digests, digestObservation{period, record.Status.RingDigest})

@@ -168,6 +168,11 @@ func (c *Cluster) MarkDestroyed(name string, identities ...string) error {
 	return errors.Join(c.MarkDeparted(name), c.inventory.MarkDestroyed(name, identities...))
 }
 
+// MarkDestroyedAt is MarkDestroyed for a host of another machine. The report outlasts a reuse of name after scheduledAt.
+func (c *Cluster) MarkDestroyedAt(name string, scheduledAt time.Time) error {
+	return errors.Join(c.MarkDeparted(name), c.inventory.MarkDestroyedAt(name, scheduledAt))
+}
+
 // RunRinglet runs the ringlet executable and returns its standard output. The
 // error of a failed command includes both of its output streams.
 func (c *Cluster) RunRinglet(ctx context.Context, arguments ...string) (string, error) {

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"ringlet/internal/testing/testbed/fence"
 	"ringlet/internal/testing/testbed/localapi"
 	"ringlet/internal/testing/testbed/topology"
 )
@@ -88,7 +89,7 @@ func (h *Host) Start(ctx context.Context) error {
 	config := &h.cluster.config
 	arguments := []string{h.getExecutable(), "daemon"}
 	if h.Flags["machine-id"] == "" {
-		arguments = append(arguments, fmt.Sprintf("--machine-id=%s-%d", h.Name, h.machineID.Load()))
+		arguments = append(arguments, "--machine-id="+fence.FormatMachineID(h.Name, h.machineID.Load()))
 	}
 	for name, value := range h.Flags {
 		arguments = append(arguments, "--"+name+"="+value)

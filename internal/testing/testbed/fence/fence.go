@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"ringlet/internal/platform/fencehook"
 	"ringlet/internal/testing/testbed/jsonlines"
@@ -37,6 +38,8 @@ type inventoryEntry struct {
 	IsDestroyed bool   `json:"destroyed,omitempty"`
 	// DestroyedIDs stay destroyed when the name is reused.
 	DestroyedIDs []string `json:"destroyed_ids,omitempty"`
+	// DestroyedAt, in Unix nanoseconds, does the same for the machine IDs of this name that were created earlier.
+	DestroyedAt uint64 `json:"destroyed_at,omitempty"`
 }
 
 // Inventory records hosts in a directory. It only appends, so that a change costs the same in
@@ -77,6 +80,23 @@ func (i *Inventory) MarkDestroyed(name string, identities ...string) error {
 	return i.appendEntries(inventoryEntry{Name: name, IsDestroyed: true, DestroyedIDs: identities})
 }
 
+// MarkDestroyedAt is MarkDestroyed for a host of another machine, whose identities are unknown.
+// scheduledAt must precede the join of any host that reuses name.
+func (i *Inventory) MarkDestroyedAt(name string, scheduledAt time.Time) error {
+	return i.appendEntries(inventoryEntry{Name: name, IsDestroyed: true, DestroyedAt: uint64(scheduledAt.UnixNano())})
+}
+
+// FormatMachineID returns the machine ID of the host called name, which was created at createdAt in Unix nanoseconds.
+func FormatMachineID(name string, createdAt uint64) string {
+	return fmt.Sprintf("%s-%d", name, createdAt)
+}
+
+// isFormerMachine reports whether machineID was created before the last destruction of the entry's name.
+func (e inventoryEntry) isFormerMachine(machineID string) bool {
+	createdAt, err := strconv.ParseUint(strings.TrimPrefix(machineID, e.Name+"-"), 10, 64)
+	return err == nil && createdAt < e.DestroyedAt
+}
+
 func (i *Inventory) appendEntries(entries ...inventoryEntry) error {
 	var lines bytes.Buffer
 	for _, entry := range entries {
@@ -114,6 +134,7 @@ func readInventory(path string) (entriesByName map[string]inventoryEntry, isIDDe
 		if err != nil {
 			return nil, nil, fmt.Errorf("decode %s line %d: %w", path, decoder.LineNumber(), err)
 		}
+		entry.DestroyedAt = max(entry.DestroyedAt, entriesByName[entry.Name].DestroyedAt)
 		entriesByName[entry.Name] = entry
 		for _, identity := range entry.DestroyedIDs {
 			isIDDestroyed[identity] = true
@@ -144,7 +165,7 @@ func RunHook(directory string, input io.Reader, output io.Writer) error {
 	}
 	for _, host := range query.Hosts {
 		entry, isKnown := entriesByName[host.Name]
-		if isIDDestroyed[host.ID] || entry.IsDestroyed || (isKnown && isMachineDestroyed[entry.Machine]) {
+		if isIDDestroyed[host.ID] || entry.IsDestroyed || entry.isFormerMachine(host.MachineID) || (isKnown && isMachineDestroyed[entry.Machine]) {
 			if _, err := fmt.Fprintln(output, host.ID); err != nil {
 				return err
 			}

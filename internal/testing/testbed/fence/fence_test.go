@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,4 +33,17 @@ func TestHookReportsOnlyDestroyedHosts(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(filepath.Join(directory, destroyedMachinesFile), []byte("0\r\n\r\n"), 0o600))
 	require.Equal(t, []string{"old-x", "id-y"}, queryHook())
+}
+
+func TestHostOfAnotherMachineStaysDestroyedWhenItsNameIsReused(t *testing.T) {
+	directory := t.TempDir()
+	inventory, err := NewInventory(directory, "unused")
+	require.NoError(t, err)
+	require.NoError(t, inventory.MarkDestroyedAt("x", time.Unix(0, 200)))
+	require.NoError(t, inventory.AddHosts(topology.Host{Name: "x", Machine: 1}))
+
+	var output strings.Builder
+	query := `{"hosts":[{"id":"old-x","name":"x","machine_id":"x-199"},{"id":"new-x","name":"x","machine_id":"x-200"}]}`
+	require.NoError(t, RunHook(directory, strings.NewReader(query), &output))
+	require.Equal(t, "old-x\n", output.String())
 }

@@ -195,7 +195,7 @@ func (d *Driver) applyClusterChange(event scheduledEvent) error {
 		return d.cluster.AddHost(event.Host, event.Site)
 	case event.Op == trace.Destroy && !event.isLocal:
 		d.awaitRemoteReclaim(event.Host)
-		return d.cluster.MarkDestroyed(event.Host)
+		return d.cluster.MarkDestroyedAt(event.Host, d.clock.origin.Add(event.scheduled.Duration()))
 	case event.Op == trace.Destroy || event.Op == trace.Leave:
 		return d.cluster.MarkDeparted(event.Host)
 	}

@@ -23,6 +23,8 @@ const (
 	arrivalBatchSize  = 1000
 	// maxLogDelay bounds the age of the log lines that a killed daemon has not yet written.
 	maxLogDelay = history.Second
+	// catchUpDuration is the time after a host's start or resume in which it receives the records that it has missed.
+	catchUpDuration = 10 * history.Second
 )
 
 // ringChange is one record that entered one host's ring.
@@ -59,6 +61,16 @@ func (h hostChanges) hasKept(change ringChange) bool {
 	return h.uptimes[len(h.uptimes)-1].until == math.MaxInt64 && h.findUptimeEnd(change.at) > change.at
 }
 
+// isCatchUp reports whether change may be much older than its line in this host's log.
+func (h hostChanges) isCatchUp(change ringChange) bool {
+	return slices.ContainsFunc(h.uptimes, func(period uptime) bool {
+		return period.from > 0 && period.from <= change.at && change.at < period.from+catchUpDuration
+	})
+}
+
+// mayHaveLostLines reports whether the daemon was stopped before at. It does not log the records that it loads from its disk.
+func (h hostChanges) mayHaveLostLines(at history.Microseconds) bool { return h.uptimes[0].until < at }
+
 // recordArrivals records when each ring record, from the start of the measured phase
 // until end, reached the first local host and the last.
 func (d *Driver) recordArrivals(end history.Microseconds) {
@@ -91,7 +103,8 @@ func (d *Driver) recordArrivals(end history.Microseconds) {
 	d.writer.Append(history.Record{Op: history.Propagation, At: d.clock.getElapsed(), Detail: &history.Detail{Hosts: untimedNames}})
 }
 
-// listArrivals returns one arrival per distinct record. A record that a running host lacks arrives at now.
+// listArrivals returns one arrival per distinct record. A record that a running host lacks arrives at now,
+// unless its log may be incomplete. The final digests still cover that host.
 func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arrival {
 	firstTimes := map[history.Arrival]history.Microseconds{}
 	isAuthored := map[history.Arrival]bool{}
@@ -101,7 +114,7 @@ func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arriv
 		}
 		for _, change := range host.changes {
 			key := history.Arrival{Offset: change.first, Version: change.version}
-			if at, isKnown := firstTimes[key]; (!isKnown || change.at < at) && host.hasKept(change) {
+			if at, isKnown := firstTimes[key]; (!isKnown || change.at < at) && host.hasKept(change) && (isAuthored[key] || !host.isCatchUp(change)) {
 				firstTimes[key] = change.at
 			}
 		}
@@ -125,6 +138,9 @@ func listArrivals(hosts []hostChanges, now history.Microseconds) []history.Arriv
 			}
 		}
 		for index, at := range arrivalTimes {
+			if at == now && host.mayHaveLostLines(arrivals[index].First) {
+				continue
+			}
 			arrivals[index].Last = max(arrivals[index].Last, min(at, host.findUptimeEnd(arrivals[index].First)))
 		}
 	}

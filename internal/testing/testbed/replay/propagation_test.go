@@ -39,3 +39,13 @@ func TestStrideKeepsTheChangesThatContainOneOfItsMultiples(t *testing.T) {
 	require.Equal(t, all, appendRingChanges(nil, list, 9, 1))
 	require.Equal(t, []ringChange{all[0], all[2], all[3]}, appendRingChanges(nil, list, 9, 7))
 }
+
+func TestNeitherACatchUpNorALostLogLineDelaysARecord(t *testing.T) {
+	const second = history.Second
+	steady := hostChanges{[]ringChange{{20 * second, 0, 16, 3}}, []uptime{{0, math.MaxInt64}}, nil}
+	// The joiner pulls a record that the later one had replaced before it reached this machine.
+	joiner := hostChanges{[]ringChange{{81 * second, 8, 9, 2}}, []uptime{{80 * second, math.MaxInt64}}, nil}
+	restarted := hostChanges{nil, []uptime{{0, 5 * second}, {6 * second, math.MaxInt64}}, nil}
+	require.Equal(t, []history.Arrival{{Offset: 0, Version: 3, First: 20 * second, Last: 20 * second, IsReceived: true}},
+		listArrivals([]hostChanges{steady, joiner, restarted}, 99*second))
+}

@@ -103,10 +103,14 @@ func (b *textBuilder) addLatency(latency checker.LatencyReport) {
 }
 
 func (b *textBuilder) addRefusals(counts checker.RefusalCounts) {
+	if counts.ServedLate > 0 {
+		b.addRow("served after over 2 s", "%d", counts.ServedLate)
+	}
 	if counts.Milliseconds.Count > 0 {
 		b.addRow("refusals", "%d needless, %d without a proven donor, %d without a donor's quorum, %d by unadmitted hosts, %d claims, %d storage failures",
 			counts.Needless, counts.WithoutDonor, counts.WithoutQuorum, counts.Unadmitted, counts.Claims, counts.StorageFailed)
 		b.addRow("  on hosts without a fault", "%d", counts.WithoutFault)
+		b.addDistribution("  free addresses in reach", counts.FreeAddresses)
 		b.addDistribution("  time to refuse, ms", counts.Milliseconds)
 	}
 }
