@@ -1,4 +1,4 @@
-# N565: the first request on a connection that was unused for 30 s is refused (open)
+# N565: the first request on a connection that was unused for 30 s is refused
 
 **Found by.** A model, as the only refusal of a run with 3,600 daemons of commit 6a547762.
 
@@ -6,6 +6,8 @@
 
 **Cause.** fasthttp applies `IdleTimeout` only after a connection's first request. Before it, `ReadTimeout` runs from the accept. `reportMalformedRequest` then writes a reply although no byte has arrived, which the client later takes for the reply to its request.
 
-**Next.** Let `connection` wait up to `idleTimeout` for its first byte, start `transferTimeout` only then, and close an unused connection without a reply. `TestTimeoutOfAValidRequestIsNotReportedAsInvalid` asserts today's reply for 0 bytes, so that case must change too. No fix has been tried.
+**Fix.** A connection that has no input at its accept waits `idleTimeout` for its first byte, and `transferTimeout` starts then. If none arrives, it is closed without a reply.
 
-**Test.** `TestFirstRequestIsServedOnAConnectionThatWasUnusedForTheTransferTimeout` is expected to fail.
+**Tests.** The three of `unusedconnection_test.go`. `TestTimeoutOfAValidRequestIsNotReportedAsInvalid` asserted the reply after 0 bytes, which was the bug. It now starts at 1 byte.
+
+**Cost.** One more change of a timer for such a connection.

@@ -50,6 +50,8 @@ type connection struct {
 	queueTime time.Duration
 	// hasEarlyInput means that the next Read returns input that preceded the accept.
 	hasEarlyInput bool
+	// isUnused means that no byte has arrived since the accept.
+	isUnused bool
 }
 
 // connectionTable bounds the number of connections and the memory of their replies,
@@ -170,6 +172,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	for count == 0 && c.readDeadline.extendAfterTimeout(err, c.poller, unix.POLLIN) {
 		count, err = c.input.Read(buffer)
 	}
+	if c.isUnused {
+		if count == 0 {
+			return 0, io.EOF // For any other error, fasthttp writes a reply to no request.
+		}
+		c.isUnused = false
+		_ = c.SetReadDeadline(time.Now().Add(transferTimeout)) // The next Read reports a closed socket.
+	}
 	if count > 0 && !c.hasEarlyInput {
 		c.arrival = c.table.clock.estimateArrival()
 	}
@@ -188,7 +197,11 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// SetReadDeadline gives an unused connection idleTimeout. fasthttp counts the transferTimeout of a first request from the accept.
 func (c *connection) SetReadDeadline(deadline time.Time) error {
+	if c.isUnused {
+		deadline = time.Now().Add(idleTimeout)
+	}
 	return c.readDeadline.setDeadline(deadline)
 }
 

@@ -100,6 +100,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 				continue
 			}
 			added.arrival, added.hasEarlyInput = l.backlogArrival, added.poller.pollEvents()&unix.POLLIN != 0
+			added.isUnused = !added.hasEarlyInput
 			if l.server.acceptsEmptyHost {
 				added.input = &emptyHostReader{connection: accepted}
 			}

@@ -47,7 +47,7 @@ func TestExpiredDeadlineDoesNotFailAReadySocket(t *testing.T) {
 
 func TestTimeoutOfAValidRequestIsNotReportedAsInvalid(t *testing.T) {
 	request := formatRequest("PUT", "/v1/allocations/a", `{"name": "web"}`)
-	for _, receivedBytes := range []int{0, 10, len(request) - 5} {
+	for _, receivedBytes := range []int{1, 10, len(request) - 5} {
 		server, service := newTestServer(1)
 		pipe, _ := net.Pipe()
 		input := io.MultiReader(strings.NewReader(request[:receivedBytes]), iotest.ErrReader(os.ErrDeadlineExceeded))

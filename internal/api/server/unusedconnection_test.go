@@ -2,15 +2,16 @@ package server
 
 import (
 	"bufio"
-	"fmt"
 	"io"
+	"net"
+	"os"
+	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
-
-	"ringlet/internal/testing/knownbug"
 )
 
 // The test reduces transferTimeout, and leaves idleTimeout unchanged.
@@ -28,9 +29,27 @@ func TestFirstRequestIsServedOnAConnectionThatWasUnusedForTheTransferTimeout(t *
 
 	fixture.resetDeadline(connection)
 	_, _ = io.WriteString(connection, formatRequest("PUT", "/v1/allocations/a", "{}")) // The server may have closed connection.
-	var violation error
-	if status, body := readResponse(t, replies); status != fasthttp.StatusOK {
-		violation = fmt.Errorf("the reply has status %d: %s", status, body)
-	}
-	knownbug.ExpectFailure(t, "N565", violation, "was not read within")
+	status, body := readResponse(t, replies)
+	require.Equal(t, fasthttp.StatusOK, status, body)
+}
+
+func TestUnusedConnectionIsClosedWithoutAReply(t *testing.T) {
+	server, _ := newTestServer(1)
+	pipe, _ := net.Pipe()
+	unused := &memoryConnection{Conn: pipe, input: iotest.ErrReader(os.ErrDeadlineExceeded)}
+	current := server.connections.addConnection(unused)
+	current.isUnused = true
+	require.NoError(t, server.http.ServeConn(current))
+	require.Empty(t, unused.output.String())
+}
+
+func TestTransferTimeoutOfAFirstRequestStartsAtItsFirstByte(t *testing.T) {
+	pipe, _ := net.Pipe()
+	current := newConnectionTable(1).addConnection(&memoryConnection{Conn: pipe, input: strings.NewReader("P")})
+	current.isUnused = true
+	require.NoError(t, current.SetReadDeadline(time.Now().Add(transferTimeout)))
+	require.WithinDuration(t, time.Now().Add(idleTimeout), current.readDeadline.applied, transferTimeout/2)
+	_, err := current.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(transferTimeout), current.readDeadline.applied, transferTimeout/2)
 }
