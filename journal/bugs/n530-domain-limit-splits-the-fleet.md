@@ -1,11 +1,28 @@
-# N530: concurrent foundings at the limit of domains split the fleet (open)
+# N530: concurrent foundings at the limit of domains split the fleet
 
 **Found by.** A model as tester, with real daemons of commit 6a547762.
 
 **Symptom.** After 960 sites had joined and left, new sites joined in batches of 24. At the limit, the six permanent hosts ended with different rings, which a restart of all daemons did not repair.
 
-**Cause.** `canFoundDomain` checks `replica.MaxDomainCount` against the founder's own replica, so concurrent founders can exceed it together. The same limit then refuses the merge, in `Replica.StoreEpoch` and `epochFetcher.requireEpochs`. Replicas with different sets of 1,024 domains never agree again. The domain of a site that has left is never removed, so it counts too.
+**Cause.** `canFoundDomain` checked `replica.MaxDomainCount` against the founder's own replica, so concurrent founders can exceed it together. The same limit then refused the merge, in `Replica.StoreEpoch` and `epochFetcher.requireEpochs`. Replicas with different sets of 1,024 domains never agreed again. The domain of a site that has left is never removed, so it counted too.
 
-**Next.** Apply the limit only to a founding, never to a merge of decided epochs. Older daemons refuse such a merge, so foundings need a margin until the cluster version is raised. Check every other limit on replicated data for the same mistake. No fix has been tried.
+**Fix.** No merge checks the limit. `Replica.CheckSiteLimit` restricts only a founding, and gives the refused host its reason. From cluster version 6 it counts the sites that have an unfenced member, so neither a retired site nor a second domain of a site counts. Below that version it counts every stored domain, closed ones too, as an older daemon's merge does.
 
-**Test.** `TestReplicasMergeDomainsThatWereFoundedConcurrentlyAtTheLimit` is expected to fail. It covers the replica's check, not that of the link.
+The link's check also bounded the memory for the epochs that a peer has named. A peer that cannot deliver them loses its link, which bounds it too.
+
+**Not chosen.** A margin below version 6 would refuse sites that the manual allows, and the older daemons' own foundings ignore it. Concurrent foundings can still cut those daemons off until they are upgraded.
+
+**The other limits on replicated data,** by reading each check:
+
+| Limit | Where it is checked | Can a union exceed it? |
+|---|---|---|
+| Rows and bytes of a member table | At a first admission. `Epoch.Validate` has no limit. | One Paxos instance decides each table. Concurrent admissions exceed it by at most the 2,048 writes of a voter, and the table still fits a frame. |
+| Voters; takeovers, seals, withheld exports and unowned addresses of an epoch | When the epoch is computed | No: an epoch replaces its predecessor. |
+| Blocks, addresses, reservations and pool ranges of the plan | At a change, and in `Plan.Validate` | No: a plan replaces its predecessor, also after a closure. |
+| Closures | At `recover`. `Closures.Validate` has no limit. | Yes, and the merge accepts it. The generations last for 361. |
+| Joiners | A list drops its oldest entries, and a flood is part of one list. | No |
+| The ring's records | None; batches and pages bound each frame. | No limit |
+
+**Tests.** `replica/domainlimit_test.go` merges from both sides at versions 5 and 6. `TestSiteBeyondTheLimitGetsNoDomainAndAnExplanation` covers the founder, and `pullstate_test.go` the link.
+
+**Cost.** A retired site's empty domain stays in every replica and in each link's summary, now without a bound.

@@ -22,9 +22,6 @@ import (
 	"ringlet/internal/core/ring"
 )
 
-// MaxDomainCount limits the number of domains in a cluster.
-const MaxDomainCount = 1024
-
 // The sources of a change that gossip did not deliver.
 const (
 	// Local is this host.
@@ -204,9 +201,6 @@ func (r *Replica) StoreDecodedEpoch(next *epoch.Epoch, encoded []byte, source en
 	previous := r.Epoch(next.Domain)
 	if previous != nil && previous.Number >= next.Number {
 		return nil
-	}
-	if previous == nil && len(r.epochs) >= MaxDomainCount {
-		return fmt.Errorf("replica: domain %s exceeds the limit of %d domains", next.Domain, MaxDomainCount)
 	}
 	if err := next.Validate(r.getOffsetLimit(next.Domain)); err != nil {
 		return err

@@ -68,6 +68,8 @@ const (
 	FeaturePinnedRecords = Feature(Version6)
 	// FeatureReversedRanges records whether a pending or draining range of a pool has ever been active.
 	FeatureReversedRanges = Feature(Version6)
+	// FeatureUnlimitedDomains limits only the sites that have members. An older daemon merges at most MaxSiteCount domains.
+	FeatureUnlimitedDomains = Feature(Version6)
 	// FeatureDatagrams sends claims, grants and quorum writes to a member without a link as datagrams.
 	FeatureDatagrams = Feature(Version6)
 )

@@ -45,7 +45,7 @@ func (f *Founder) createFirstState(options InitOptions, peers []messaging.Peer) 
 		if domains[peer.Site] == 0 {
 			byteCount += siteFixedBytes + len(peer.Site)
 		}
-		exceedsDomainLimit := domains[peer.Site] == 0 && len(domains) == replica.MaxDomainCount
+		exceedsDomainLimit := domains[peer.Site] == 0 && len(domains) == replica.MaxSiteCount
 		if byteCount > maxFirstStateBytes || exceedsDomainLimit {
 			break
 		}

@@ -48,14 +48,17 @@ func (m *Membership) ExplainMissingQuorum(newest *epoch.Epoch) string {
 
 // ExplainNotReady says why Self is zero, and the next step.
 func (m *Membership) ExplainNotReady() string {
-	newest := m.identity.findOwnDomain()
-	switch {
-	case !m.identity.getAdmittedID().IsZero():
+	if !m.identity.getAdmittedID().IsZero() {
 		return ""
+	}
+	newest, limitErr := m.identity.findOwnDomain(), m.replica.CheckSiteLimit(m.self.Site)
+	switch {
 	case m.identity.hasLeft():
 		return advice.CauseLeft.Explainf("the host has left the cluster")
 	case m.replica.Genesis() == nil:
 		return advice.CauseNoCluster.Explainf("the host belongs to no cluster yet")
+	case newest == nil && limitErr != nil:
+		return fmt.Sprintf("site %q cannot join: %v", m.self.Site, limitErr)
 	case len(m.network.Neighbors()) == 0:
 		return "the host is not admitted yet and reaches no peer; check the network and the --join seeds"
 	case newest == nil:

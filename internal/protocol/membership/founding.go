@@ -31,7 +31,7 @@ type domainFounder struct {
 }
 
 func (f *domainFounder) handleDomainRequest(_ hostid.Node, request *domainRequest) error {
-	if !f.canFoundDomain(request) || f.foundings[request.Site] || len(f.foundings) >= replica.MaxDomainCount {
+	if !f.canFoundDomain(request) || f.foundings[request.Site] || len(f.foundings) >= replica.MaxSiteCount {
 		return nil
 	}
 	delay, isFounder := f.computeFoundingDelay(request)
@@ -45,7 +45,7 @@ func (f *domainFounder) handleDomainRequest(_ hostid.Node, request *domainReques
 func (f *domainFounder) canFoundDomain(request *domainRequest) bool {
 	self := f.identity.getAdmittedID()
 	return !self.IsZero() && !epoch.IsKnownInactive(f.replica.Epochs(), self) && !f.identity.isLeaving &&
-		f.hasOnlyStalledDomains(request.Site, request.StalledEpochs) && len(f.replica.Epochs()) < replica.MaxDomainCount
+		f.hasOnlyStalledDomains(request.Site, request.StalledEpochs) && f.replica.CheckSiteLimit(request.Site) == nil
 }
 
 // computeFoundingDelay lets only the first voters of each domain, in turn, answer a flooded request.

@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 )
 
 func TestEachConditionAlonePreventsAFounding(t *testing.T) {
@@ -32,6 +33,26 @@ func TestEachConditionAlonePreventsAFounding(t *testing.T) {
 		require.Empty(t, h.founder.foundings, name)
 		require.Equal(t, name == "none", h.environment.Counters["membership.domain_founded"] == 1, name)
 	}
+}
+
+func TestSiteBeyondTheLimitGetsNoDomainAndAnExplanation(t *testing.T) {
+	h := newMockHost(t)
+	require.NoError(t, h.replica.RaiseVersion(replica.Version6))
+	for domain := hostid.Domain(2); domain <= replica.MaxSiteCount; domain++ {
+		h.storeTable(t, domain, domain.String(), &epoch.Member{ID: hostid.ID{Domain: domain, Node: hostid.Node(100 + domain)}})
+	}
+	request := &domainRequest{Site: "new", IsDirect: true}
+	h.founder.finishFounding(request, true)
+	require.Empty(t, h.listSiteDomains("new"))
+
+	member := h.identity.identityRecord
+	h.identity.identityRecord, h.self.Site = identityRecord{}, "new"
+	require.Contains(t, h.ExplainNotReady(), "limit of 1024 sites")
+	h.identity.identityRecord, h.self.Site = member, "a"
+
+	h.storeTable(t, 2, hostid.Domain(2).String())
+	h.founder.finishFounding(request, true)
+	require.Len(t, h.listSiteDomains("new"), 1)
 }
 
 func TestJoinerTriesTheLargestDomainFirstAndThenTheOneThatStalledFirst(t *testing.T) {

@@ -22,6 +22,6 @@ func (r *Replicator) HoldForPull(l *link.Link, m *link.Message) bool {
 }
 
 // HoldForEpochs queues a message that names an epoch which the replica lacks.
-func (r *Replicator) HoldForEpochs(l *link.Link, m *link.Message) error {
-	return r.fetcher.holdMessage(r.links.getPeer(l), m)
+func (r *Replicator) HoldForEpochs(l *link.Link, m *link.Message) {
+	r.fetcher.holdMessage(r.links.getPeer(l), m)
 }

@@ -2,12 +2,10 @@ package gossip
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"ringlet/internal/core/env"
-	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/overlay/link"
 )
 
@@ -54,18 +52,15 @@ func (f *epochFetcher) lacksEpochs(l *peerLink) bool {
 }
 
 // requireEpochs fetches those of numbers from the link's peer that the replica still lacks after delay.
-func (f *epochFetcher) requireEpochs(l *peerLink, numbers link.EpochNumbers, delay time.Duration) error {
+// A peer that cannot deliver them loses its link, which bounds peerEpochs.
+func (f *epochFetcher) requireEpochs(l *peerLink, numbers link.EpochNumbers, delay time.Duration) {
 	if l.peerEpochs == nil {
 		l.peerEpochs = make(link.EpochNumbers)
 	}
 	for domain, number := range numbers {
 		l.peerEpochs[domain] = max(l.peerEpochs[domain], number)
 	}
-	if len(l.peerEpochs) > replica.MaxDomainCount {
-		return fmt.Errorf("%d domains exceed the limit of %d", len(l.peerEpochs), replica.MaxDomainCount)
-	}
 	f.scheduleQuery(l, delay)
-	return nil
 }
 
 // scheduleQuery fetches the epochs that the link's peer has named, if the replica still lacks any after delay.
@@ -91,11 +86,11 @@ func (f *epochFetcher) selectLazyDelay(numbers link.EpochNumbers) time.Duration 
 }
 
 // holdMessage queues a message that names an epoch which the replica lacks.
-func (f *epochFetcher) holdMessage(l *peerLink, m *link.Message) error {
+func (f *epochFetcher) holdMessage(l *peerLink, m *link.Message) {
 	f.CountEvent("overlay.messages_held_for_epochs")
 	f.endDeferral()
 	f.queues.QueueMessage(&l.heldForEpochs, m)
-	return f.requireEpochs(l, m.Epochs, 0)
+	f.requireEpochs(l, m.Epochs, 0)
 }
 
 // scheduleFetch runs when a waiting link may have become complete, or its turn may have come.

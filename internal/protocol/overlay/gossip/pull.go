@@ -182,7 +182,8 @@ func (p *puller) handleSummary(l *peerLink, body *Summary) error {
 		delay = p.fetcher.selectLazyDelay(body.Epochs)
 	}
 	p.waves.handleSummary(l, body)
-	return p.fetcher.requireEpochs(l, body.Epochs, delay)
+	p.fetcher.requireEpochs(l, body.Epochs, delay)
+	return nil
 }
 
 // recordPeerEnd runs after a push that describes the peer's History up to peerEnd, unless that is 0.

@@ -30,10 +30,10 @@ func TestUnrequestedAnswersAndMalformedQueriesAreErrors(t *testing.T) {
 	require.False(t, l.activePull.catchUp.isComplete)
 
 	numbers := link.EpochNumbers{}
-	for index := range replica.MaxDomainCount + 1 {
+	for index := range replica.MaxSiteCount + 1 {
 		numbers[hostid.Domain(index+1)] = 1
 	}
-	require.ErrorContains(t, p.fetcher.requireEpochs(l, numbers, 0), "exceed the limit")
+	require.NoError(t, p.handleSummary(l, &Summary{Cluster: p.State.Genesis().Cluster, Epochs: numbers}), "no limit refuses a merge")
 	require.ErrorContains(t, p.fetcher.handleAnswer(l, &Answer{Genesis: p.State.Genesis()}), "lacks the epochs")
 }
 
@@ -41,8 +41,8 @@ func TestMessageWaitsForItsEpochAlthoughAnOlderOneIsNamedLater(t *testing.T) {
 	t.Parallel()
 	p, l := startIdleLink(t, replica.MaxVersion)
 	domain := localID.Domain
-	require.NoError(t, p.fetcher.holdMessage(l, &link.Message{Epochs: link.EpochNumbers{domain: 99}}))
-	require.NoError(t, p.fetcher.requireEpochs(l, link.EpochNumbers{domain: 1}, 0))
+	p.fetcher.holdMessage(l, &link.Message{Epochs: link.EpochNumbers{domain: 99}})
+	p.fetcher.requireEpochs(l, link.EpochNumbers{domain: 1}, 0)
 	p.fetcher.fetchEpochs()
 	require.Len(t, l.heldForEpochs, 1)
 	require.True(t, l.hasEpochQuery)

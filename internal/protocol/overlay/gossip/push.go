@@ -301,9 +301,7 @@ func (p *pusher) handlePush(l *peerLink, body *Push) error {
 		if err := p.epochs.applyEpochUpdate(l, update); errors.Is(err, replica.ErrMissingBase) {
 			p.CountEvent("overlay.deltas_without_base")
 			p.pulls.requestPull(l)
-			if err := p.pulls.fetcher.requireEpochs(l, link.EpochNumbers{update.Domain: update.Number}, 0); err != nil {
-				return err
-			}
+			p.pulls.fetcher.requireEpochs(l, link.EpochNumbers{update.Domain: update.Number}, 0)
 		} else if err != nil {
 			return err
 		}

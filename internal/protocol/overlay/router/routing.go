@@ -178,7 +178,7 @@ func (r *Router) HandleMessage(l *link.Link, m *link.Message) error {
 	case r.isDuplicate(m):
 	case m.NeedsRing() && r.gossip.HoldForPull(l, m):
 	case !r.HasEpochs(m.Epochs):
-		return r.gossip.HoldForEpochs(l, m)
+		r.gossip.HoldForEpochs(l, m)
 	case l.PeerCluster != 0 && r.State.Genesis() == nil:
 		// The host may yet join another cluster than the sender's.
 		r.CountEvent("overlay.messages_before_genesis")
