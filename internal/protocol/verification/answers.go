@@ -182,7 +182,7 @@ func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 	for voter := range v.collectVoterAges() {
 		reached[voter] = voter != excluded
 	}
-	return slices.ContainsFunc(v.state.Epochs(), func(newest *epoch.Epoch) bool {
-		return newest.Site == v.self.Site && (newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached)) && v.isEstablished(newest)
+	return v.hasSiteMajority(v.self.Site, func(newest *epoch.Epoch) bool {
+		return newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached)
 	})
 }

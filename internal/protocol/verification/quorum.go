@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -47,15 +48,53 @@ func (v *Verifier) awaitsInventory() bool {
 	return !v.progress.IsRecent && v.getOperatorValidity() == 0 && v.state.HasUnreleasedClosure() && !slices.ContainsFunc(v.state.Epochs(), v.isEstablished)
 }
 
+// hasSiteMajority reports whether the domains that satisfy isReached have most members of the established domains of site.
+// A split can leave a site with a second domain of a few hosts, whose voters do not stand for the others.
+func (v *Verifier) hasSiteMajority(site string, isReached func(newest *epoch.Epoch) bool) bool {
+	reachedCount, totalCount := 0, 0
+	for _, newest := range v.state.Epochs() {
+		if newest.Site != site || !v.isEstablished(newest) {
+			continue
+		}
+		// A new domain has voters before it has a member.
+		memberCount := max(1, countUnfencedMembers(newest))
+		if totalCount += memberCount; isReached(newest) {
+			reachedCount += memberCount
+		}
+	}
+	return 2*reachedCount > totalCount
+}
+
+func countUnfencedMembers(newest *epoch.Epoch) (count int) {
+	for _, member := range newest.Members {
+		if member.State != epoch.Fenced {
+			count++
+		}
+	}
+	return count
+}
+
 // hasMajority also accepts the voters of another site, whose hosts are current although the host's own site may be lost.
 func (v *Verifier) hasMajority() bool {
 	reached := paxos.NodeSet{v.self.Node: true}
 	for node := range v.voterReachedAt {
 		reached[node] = v.hasReached(node)
 	}
-	return v.hasVoterQuorum() || slices.ContainsFunc(v.listWitnessedEpochs(), func(newest *epoch.Epoch) bool {
-		return (newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)) && v.isEstablished(newest)
+	return v.hasVoterQuorum() || slices.ContainsFunc(v.listWitnessedEpochs(), func(witnessed *epoch.Epoch) bool {
+		return v.hasSiteMajority(witnessed.Site, func(newest *epoch.Epoch) bool {
+			if newest.Site != v.self.Site {
+				return newest.Voters.IsMajority(selectMembers(newest, reached))
+			}
+			return newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)
+		})
 	})
+}
+
+// selectMembers returns the nodes that have a row in newest. Its borrowed voters may be cut off from all of those.
+func selectMembers(newest *epoch.Epoch, nodes paxos.NodeSet) paxos.NodeSet {
+	members := maps.Clone(nodes)
+	maps.DeleteFunc(members, func(node hostid.Node, _ bool) bool { return len(newest.ListNodeMembers(node)) == 0 })
+	return members
 }
 
 func (v *Verifier) hasReached(node hostid.Node) bool {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,8 +32,7 @@ func TestBorrowedVotersOfASecondDomainConfirmNoImage(t *testing.T) {
 	restored.CutPower()
 	cluster.ReplaceCuts(func() { cluster.Isolate(borrowed...) })
 	restored.RestoreOldDisk(image)
-	cluster.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "N637", findDuplicateUntilStale(cluster, restored, recipient), "has allocated offset")
+	requireUnconfirmedUntilStale(t, cluster, restored)
 }
 
 // The only host of site c joins while it reaches only two hosts of site a, and borrows them as voters.
@@ -60,7 +58,71 @@ func TestBorrowedVotersOfADepotConfirmNoImageBesideItsJoiner(t *testing.T) {
 	requireUnconfirmedFor(t, cluster, restored, 15*time.Second)
 	joiner := cluster.AddHost("c")
 	cluster.ReplaceCuts(func() { cluster.Isolate(restored, borrowed[1], joiner) })
-	knownbug.ExpectFailure(t, "N638", findDuplicateUntilStale(cluster, restored, recipient), "has allocated offset")
+	requireUnconfirmedUntilStale(t, cluster, restored)
+}
+
+// The second domain has three hosts, so it borrows no voter. The image is of a host of either domain.
+func TestSmallerDomainOfASiteConfirmsNoImage(t *testing.T) {
+	t.Parallel()
+	for _, isJoinerRestored := range []bool{false, true} {
+		cluster, firstDomain, joiners := startSiteWithTwoDomains(t)
+		restored := firstDomain[1]
+		if isJoinerRestored {
+			restored = joiners[0]
+		}
+		cluster.Isolate(joiners[1:2]...)
+		if !isJoinerRestored {
+			cluster.Isolate(joiners[2:]...)
+		}
+		image := copyBeforeGrants(t, cluster, restored, firstDomain[0])
+		restored.CutPower()
+		cluster.ReplaceCuts(func() {
+			if isJoinerRestored {
+				cluster.Isolate(joiners[:2]...)
+			} else {
+				cluster.Isolate(restored, joiners[1], joiners[2])
+			}
+		})
+		restored.RestoreOldDisk(image)
+		requireUnconfirmedUntilStale(t, cluster, restored)
+	}
+}
+
+func TestSiteWithTwoDomainsRecoversFromAPowerFailureWithoutTheSmallerOnesQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, firstDomain, joiners := startSiteWithTwoDomains(t)
+	for _, host := range cluster.Hosts {
+		host.CutPower()
+	}
+	rebooted := slices.Concat(firstDomain[:4], joiners[:1])
+	rebootAfterLongDowntime(rebooted...)
+	cluster.RunFor(30 * time.Second)
+	for _, host := range rebooted {
+		require.NoError(t, host.Node.CheckConfirmed(), "%s", host)
+	}
+}
+
+func startSiteWithTwoDomains(t *testing.T) (cluster *simulator.Cluster, firstDomain, joiners []*simulator.Host) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 7, 3)
+	cluster.SetSeeds(sites[1]...)
+	joiners = cluster.AddHosts("a", 3)
+	cluster.Isolate(slices.Concat(sites[1], joiners)...)
+	cluster.RunFor(time.Minute)
+	for _, joiner := range joiners {
+		require.NoError(t, joiner.AllocateNext().Wait().Err)
+	}
+	cluster.Heal()
+	cluster.RunFor(time.Minute)
+	require.NotEqual(t, sites[0][0].ID().Domain, joiners[0].ID().Domain)
+	requireVoters(t, joiners[0], joiners)
+	return cluster, sites[0], joiners
+}
+
+func requireUnconfirmedUntilStale(t *testing.T, cluster *simulator.Cluster, restored *simulator.Host) {
+	t.Helper()
+	requireUnconfirmedFor(t, cluster, restored, time.Minute)
+	cluster.Heal()
+	requireStaleBeforeServing(t, cluster, restored)
 }
 
 func requireVoters(t *testing.T, member *simulator.Host, expected []*simulator.Host) {
