@@ -11,6 +11,8 @@ type Status struct {
 	StorageError string `json:"storage_error,omitempty"`
 	// IsDrained means that `ringlet drain` is in effect.
 	IsDrained bool `json:"drained,omitempty"`
+	// IsDrainedByAutoscaler means that only requests with DrainRequest.IsFromAutoscaler have drained the host.
+	IsDrainedByAutoscaler bool `json:"drained_by_autoscaler,omitempty"`
 	// NeedsBGP means that only the BIRD at --bgp-socket routes to other hosts' containers.
 	NeedsBGP bool `json:"needs_bgp,omitempty"`
 	// HostID is empty while the host has no admitted identity.

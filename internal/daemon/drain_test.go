@@ -2,7 +2,6 @@ package daemon_test
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"ringlet/internal/api/client"
 	"ringlet/internal/daemon"
 	"ringlet/internal/daemon/daemontest"
-	"ringlet/internal/testing/knownbug"
 )
 
 func TestDrainOutlastsAChangeOfTheHostsAddress(t *testing.T) {
@@ -31,9 +29,5 @@ func TestDrainOutlastsAChangeOfTheHostsAddress(t *testing.T) {
 	require.True(t, host.GetOverview().IsDrained)
 
 	require.NoError(t, running.RestartInstance())
-	var violation error
-	if !host.WaitUntilServing().IsDrained {
-		violation = errors.New("the drain has ended")
-	}
-	knownbug.ExpectFailure(t, "N534", violation, "the drain has ended")
+	require.True(t, host.WaitUntilServing().IsDrained)
 }

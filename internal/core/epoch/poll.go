@@ -44,6 +44,8 @@ type Responder struct {
 	Description *Member `cbor:"1,keyasint,omitempty"`
 	// IsLeaving asks not to be selected as a voter or as the owner of a takeover.
 	IsLeaving bool `cbor:"2,keyasint,omitempty"`
+	// IsDrained means that a drain is the only reason for IsLeaving.
+	IsDrained bool `cbor:"18,keyasint,omitempty"`
 	// NeedsInspection means that a closure is unreleased, and that an interface of the host may have an address that it does not own.
 	NeedsInspection bool `cbor:"16,keyasint,omitempty"`
 	// Unowned lists the addresses that the host has allocated or gated, and does not own.

@@ -26,6 +26,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.AppendFormerMachines(poll.EarlierHolders)
 	next.recordLeaves(e, poll)
 	next.recordUninspected(poll)
+	next.recordDrained(poll)
 	return next
 }
 

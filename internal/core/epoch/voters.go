@@ -150,6 +150,9 @@ func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 	lenders := slices.DeleteFunc(slices.Clone(poll.Lenders), func(id hostid.ID) bool { return !slices.Contains(borrowable, id) })
 	retainedLenders := slices.DeleteFunc(slices.Clone(lenders), func(id hostid.ID) bool { return !slices.Contains(retained, id) })
 	voters = voters.PadToMinimum(retainedLenders).PadToMinimum(lenders).PadToMinimum(retained).PadToMinimum(borrowable)
+	if len(voters) == 0 {
+		voters = e.selectDrainedVoters(polled, poll)
+	}
 	switch {
 	case len(voters) == MinVoterCount-1:
 		// A silent third voter leaves the majority at two, and may return.

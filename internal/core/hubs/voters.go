@@ -26,12 +26,12 @@ func (l *Layout) ListLenders(site string, epochs []*epoch.Epoch) (lenders []host
 	return lenders
 }
 
-// selectActiveMembers returns up to epoch.MinVoterCount active members, from the position that key selects.
+// selectActiveMembers returns up to epoch.MinVoterCount active members that are not drained, from the position that key selects.
 func selectActiveMembers(newest *epoch.Epoch, key uint64) (selected []hostid.ID) {
-	count := len(newest.Members)
+	count, drained := len(newest.Members), newest.ListDrainedNodes()
 	for step := 0; step < count && len(selected) < epoch.MinVoterCount; step++ {
 		member := newest.Members[(int(key%uint64(count))+step)%count]
-		if member.State == epoch.Active {
+		if member.State == epoch.Active && !drained.Contains(member.ID.Node) {
 			selected = append(selected, member.ID)
 		}
 	}

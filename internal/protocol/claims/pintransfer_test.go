@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/messaging"
@@ -47,7 +48,7 @@ func TestPinFollowsItsAddressToTheNextOwner(t *testing.T) {
 		moveSpace func(t *testing.T, operator *simulator.Host, site []*simulator.Host)
 	}{
 		"drain": {3, func(_ *testing.T, _ *simulator.Host, site []*simulator.Host) {
-			site[0].RunOnLoop("drain", func() { site[0].Node.Refill.SetRetiring(true) })
+			site[0].RequestDrain(api.DrainRequest{}).Wait()
 			site[0].ReleaseAll()
 		}},
 		"leave":           {4, leaveSite},

@@ -50,6 +50,10 @@ type identityRecord struct {
 	BootToken uint64 `cbor:"20,keyasint,omitempty"`
 	// AnsweredCount is the host's change count at its first answer under AnsweredEpoch.
 	AnsweredCount uint64 `cbor:"21,keyasint,omitempty"`
+	// DrainSource outlasts the identity.
+	DrainSource DrainSource `cbor:"22,keyasint,omitempty"`
+	// DrainRecordedEpoch is the first epoch that cannot follow from an answer before the latest start or end of a drain.
+	DrainRecordedEpoch uint32 `cbor:"23,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -119,6 +123,7 @@ func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
 		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs, BootToken: k.BootToken,
+		DrainSource: k.DrainSource,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.
@@ -246,7 +251,7 @@ func (k *identityKeeper) findOwnDomain() *epoch.Epoch {
 
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
 func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
-	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving}}
+	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving || k.isDrained(), IsDrained: k.isDrained() && !k.isLeaving}}
 	result.Responder.NeedsInspection = k.needsInspection != nil && k.replica.HasUnreleasedClosure() && k.needsInspection()
 	if !result.ID.IsZero() && result.ID.Domain != polled.Domain && !k.isLeaving {
 		k.recordVoterOffer(polled)

@@ -72,6 +72,7 @@ func (n *notifier) buildNotice() *notice {
 	maps.DeleteFunc(n.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
 	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned, n.identity.Inherited)
 	needsRound := newest.IsGapVoter(n.self.Node) || ((n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest))
+	needsRound = needsRound || n.identity.needsDrainRound(newest)
 	var abandoned []hostid.ID
 	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence, abandoned = append(evidence, own), slices.Concat(n.identity.Abandoned, n.identity.Inherited)

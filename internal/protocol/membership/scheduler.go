@@ -2,7 +2,6 @@ package membership
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"ringlet/internal/core/backoff"
@@ -174,21 +173,18 @@ func (s *scheduler) hasReclaimableRange() bool {
 	return false
 }
 
-// canImproveVoters reports whether fewer than three voters are active in their
-// own domains while an active host that is not a voter exists.
+// canImproveVoters reports whether fewer than three voters are active in their own domains
+// and not drained, while such a host exists that is not a voter.
 func (s *scheduler) canImproveVoters() bool {
 	voters := s.getNewestEpoch().Voters
 	activeCount := 0
 	for _, voter := range voters {
-		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) && !s.hasEnded(voter) {
+		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) && !s.hasEnded(voter) &&
+			activeCount < epoch.MinVoterCount && !voterEpoch.ListDrainedNodes().Contains(voter.Node) {
 			activeCount++
 		}
 	}
-	return activeCount < epoch.MinVoterCount && slices.ContainsFunc(s.replica.Epochs(), func(other *epoch.Epoch) bool {
-		return slices.ContainsFunc(other.Members, func(member *epoch.Member) bool {
-			return member.State == epoch.Active && !voters.Contains(member.ID.Node)
-		})
-	})
+	return activeCount < epoch.MinVoterCount && epoch.HasUndrainedMember(s.replica.Epochs(), voters.Contains)
 }
 
 // listLocalReplacements considers only neighbors, because a domain without a quorum lists its dead hosts as active.
@@ -196,7 +192,7 @@ func (d domainScope) listLocalReplacements() []hostid.ID {
 	if !d.getNewestEpoch().HasBorrowedVoters() {
 		return nil
 	}
-	return d.getNewestEpoch().SelectLocalReplacements(d.listActiveNeighbors(), d.replica.Epochs())
+	return d.getNewestEpoch().SelectLocalReplacements(d.listUndrainedNeighbors(), d.replica.Epochs())
 }
 
 // scheduleVoterReplacements runs when the host has a new neighbor in site.

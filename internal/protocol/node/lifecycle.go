@@ -54,6 +54,7 @@ func (n *Node) startLifecycle() {
 		// A host whose state is known to be current loses a range only through another host's fault.
 		n.Membership.WatchAdoptedRanges(n.Allocator.CountOwned)
 	}
+	n.applyDrain()
 	n.Membership.SetInspectionCheck(n.Gate.MayHaveUnprotectedAddress)
 	n.Membership.SetUnownedSource(n.listUnownedOffsets)
 	n.Ownership.Subscribe(n.Membership.HandleAdoption)

@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/membership"
 	"ringlet/internal/protocol/node"
 	"ringlet/internal/protocol/reclaim"
 )
@@ -16,9 +17,11 @@ import (
 func BuildStatus(host *node.Node) api.Status {
 	self, counts, ownership := host.Peer(), host.Allocator.Counts(), host.Replica.Ring()
 	state, explanation := host.ReportState()
+	drainSource := host.Membership.GetDrainSource()
 	status := api.Status{
-		State: string(state), Explanation: explanation, IsDrained: host.Refill.IsRetiring(),
-		Name: self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
+		State: string(state), Explanation: explanation, IsDrained: drainSource != membership.NotDrained,
+		IsDrainedByAutoscaler: drainSource == membership.DrainedByAutoscaler,
+		Name:                  self.Name, Site: self.Site, Endpoint: self.Endpoint, CIDR: host.Replica.Block().Prefix, AddedCIDRs: host.Replica.Plan().ListPrefixes()[1:],
 		ClusterVersion: int(host.Replica.Version()),
 		RingDigest:     fmt.Sprintf("%016x", ownership.Digest()),
 		OwnedCount:     counts.Owned, FreeCount: counts.Free + host.Allocator.Quarantine.CountUnconfigured(), AllocationCount: counts.Held,
@@ -67,6 +70,9 @@ func BuildOverview(host *node.Node, status api.Status) api.Overview {
 	}
 	if status.IsDrained {
 		overview.Notices = append(overview.Notices, "this host is drained, so each start waits for a peer")
+		if explanation := host.Membership.ExplainRemainingVote(); explanation != "" {
+			overview.Notices = append(overview.Notices, "do not terminate this host yet: "+explanation)
+		}
 	}
 	if host.State() == node.Serving && host.Verifier.ExplainPhase() != "" {
 		overview.Notices = append(overview.Notices, host.Verifier.ExplainPhase())

@@ -53,8 +53,8 @@ type agent struct {
 	daemon atomic.Pointer[daemon]
 	// isDeleted means that the pod is terminating.
 	isDeleted atomic.Bool
-	// hasRemovalTaint means that an autoscaler is about to remove the node.
-	hasRemovalTaint atomic.Bool
+	// hasRemovalTaint means that an autoscaler is about to remove the node. It is nil until the Node has been read.
+	hasRemovalTaint atomic.Pointer[bool]
 	// foreignSandboxSignal means that a pod may have started through another allocator.
 	foreignSandboxSignal chan struct{}
 	// firstMountTime is when the kubelet created the runtime directory, if this agent is the first to use that.

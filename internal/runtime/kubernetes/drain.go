@@ -17,7 +17,12 @@ var removalTaints = []string{"ToBeDeletedByClusterAutoscaler", "karpenter.sh/dis
 
 // watchRemovalTaints updates a.hasRemovalTaint until ctx ends. Like the kubelet's, the watch selects one Node by name.
 func (a *agent) watchRemovalTaints(ctx context.Context) {
-	handleNode := func(node any) { a.hasRemovalTaint.Store(hasTaint(node.(*corev1.Node), removalTaints...)) }
+	handleNode := func(node any) {
+		isTainted := hasTaint(node.(*corev1.Node), removalTaints...)
+		if previous := a.hasRemovalTaint.Load(); previous == nil || *previous != isTainted {
+			a.hasRemovalTaint.Store(&isTainted)
+		}
+	}
 	_, informer := cache.NewInformerWithOptions(cache.InformerOptions{
 		ListerWatcher: a.server.NewListWatch("nodes", fields.OneTermEqualSelector("metadata.name", a.options.nodeName)),
 		ObjectType:    &corev1.Node{},
@@ -29,17 +34,16 @@ func (a *agent) watchRemovalTaints(ctx context.Context) {
 }
 
 // applyRemovalTaint drains the daemon of a tainted node. It cancels only its own drain, not an operator's.
-func (a *agent) applyRemovalTaint(ctx context.Context, running *daemon, status api.Status) error {
+func (a *agent) applyRemovalTaint(ctx context.Context, status api.Status) error {
 	isTainted := a.hasRemovalTaint.Load()
-	if (isTainted && status.IsDrained) || (!isTainted && !running.isDrainedByTaint) {
+	if isTainted == nil || (*isTainted && status.IsDrained) || (!*isTainted && !status.IsDrainedByAutoscaler) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, supervisor.CheckInterval)
 	defer cancel()
-	_, err := client.Post[api.DrainResult](ctx, a.client, api.DrainPath, api.DrainRequest{Cancels: !isTainted})
+	_, err := client.Post[api.DrainResult](ctx, a.client, api.DrainPath, api.DrainRequest{Cancels: !*isTainted, IsFromAutoscaler: true})
 	if err == nil {
-		running.isDrainedByTaint = isTainted
-		a.Logger.Info("applied an autoscaler's taint to the daemon", "drained", isTainted)
+		a.Logger.Info("applied an autoscaler's taint to the daemon", "drained", *isTainted)
 	}
 	return err
 }

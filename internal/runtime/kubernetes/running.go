@@ -31,8 +31,8 @@ type daemon struct {
 	// isInstalled means that the node has this pod's executables.
 	isInstalled  bool
 	hasSaveError bool
-	// isDrainedByTaint is the last value that applyRemovalTaint has sent.
-	isDrainedByTaint bool
+	// checkedTaint is agent.hasRemovalTaint at the last checkDaemon. An autoscaler does not wait for the drain, so a change makes a check due.
+	checkedTaint *bool
 }
 
 // newRingletCommand returns a call of ringlet with the daemon's settings. It is killed when ctx ends.
@@ -104,9 +104,11 @@ func (a *agent) watchDaemon(ctx context.Context, running *daemon) error {
 			return running.Err
 		case <-time.After(supervisor.TickInterval):
 		}
-		if time.Now().Before(running.checkTime) {
+		taint := a.hasRemovalTaint.Load()
+		if time.Now().Before(running.checkTime) && taint == running.checkedTaint {
 			continue
 		}
+		running.checkedTaint = taint
 		if err := a.checkDaemon(ctx, running); err != nil {
 			return err
 		}
@@ -142,7 +144,7 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 	a.settings.Site = cmp.Or(status.Site, a.settings.Site)
 	a.updateNode(running, status, isMember && supervisor.IsServing(status))
 	if isMember {
-		a.LogWarning(a.applyRemovalTaint(ctx, running, status))
+		a.LogWarning(a.applyRemovalTaint(ctx, status))
 	}
 	return a.refreshSettings(ctx, status, isMember)
 }

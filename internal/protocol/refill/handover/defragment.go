@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -46,8 +47,8 @@ type Policy interface {
 // or the other. That holds only for a complete return that crosses no other, so mayReturn
 // also limits the repetitions, and an idle fleet comes to rest.
 //
-// A return is only a record, which gossip delivers, so it needs no dial. It skips a
-// domain that is partly out of reach, where it could strand the addresses.
+// A return is only a record, which gossip delivers, so it needs no dial. It skips a drained
+// host, and a domain that is partly out of reach, where it could strand the addresses.
 type Defragmenter struct {
 	host            *transfer.Host
 	sender          *transfer.Sender
@@ -173,13 +174,14 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	movable.And(&ordinary.Owned.Bitmap)
 	freeCount := ordinary.Ready.Count() + ordinary.Delayed.Count()
 	spareCount, exportableCount := min(freeCount/2, freeCount-3*d.policy.CountRetained()/2), d.policy.CountExportable()
-	selectFrom := func(spans []block.Span, findRecipient func(block.Span) (hostid.ID, bool)) {
+	drained := epoch.CollectDrainedNodes(d.host.State.Epochs())
+	selectFrom := func(spans []block.Span, findRecipient func(block.Span, epoch.DrainedNodes) (hostid.ID, bool)) {
 		slices.SortStableFunc(spans, func(first, second block.Span) int { return cmp.Compare(first.Count(), second.Count()) })
 		for _, span := range spans {
 			if span.Count() > spareCount || movable.CountInSpan(span) < span.Count() {
 				continue
 			}
-			recipient, found := findRecipient(span)
+			recipient, found := findRecipient(span, drained)
 			if !found || !d.mayReturn(fragment{span, recipient}) || !d.policy.IsReachable(recipient.Domain) {
 				continue
 			}
@@ -224,8 +226,8 @@ func (d *Defragmenter) mayReturn(selected fragment) bool {
 }
 
 // findAdjacentOwner prefers the own domain, and then the lower neighbor, which allocates from span last.
-func (d *Defragmenter) findAdjacentOwner(span block.Span) (hostid.ID, bool) {
-	owners := d.host.ListAdjacentOwners(span)
+func (d *Defragmenter) findAdjacentOwner(span block.Span, drained epoch.DrainedNodes) (hostid.ID, bool) {
+	owners := slices.DeleteFunc(d.host.ListAdjacentOwners(span), func(id hostid.ID) bool { return drained.Contains(id.Node) })
 	if len(owners) == 0 {
 		return hostid.ID{}, false
 	}
@@ -234,7 +236,7 @@ func (d *Defragmenter) findAdjacentOwner(span block.Span) (hostid.ID, bool) {
 
 // findSiblingOwner returns the active peer that owns all of the CIDR which, with
 // part, forms a CIDR of twice the size.
-func (d *Defragmenter) findSiblingOwner(part block.Span) (owner hostid.ID, found bool) {
+func (d *Defragmenter) findSiblingOwner(part block.Span, drained epoch.DrainedNodes) (owner hostid.ID, found bool) {
 	size := block.Offset(part.Count())
 	for record := range d.host.State.Ring().Ranges(block.NewSpan(part.First^size, part.First^size+size)) {
 		if found && record.Owner != owner {
@@ -242,5 +244,5 @@ func (d *Defragmenter) findSiblingOwner(part block.Span) (owner hostid.ID, found
 		}
 		owner, found = record.Owner, true
 	}
-	return owner, found && d.host.IsActivePeer(owner)
+	return owner, found && d.host.IsActivePeer(owner) && !drained.Contains(owner.Node)
 }

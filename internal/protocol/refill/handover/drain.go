@@ -92,7 +92,7 @@ func (d *Drainer) continueDrain(recipients []ownership.Recipient) {
 	ownedCount := d.host.Allocator.Counts().Owned - d.host.Owner.CollectLocked().Count()
 	if ownedCount > 0 && d.roundCount < maxDrainRoundCount {
 		d.roundCount++
-		d.consents.collectConsent(d.listCandidates(d.roundCount), d.continueDrain)
+		d.consents.collectConsent(d.listCandidates(d.roundCount, func(*epoch.Epoch) bool { return true }), d.continueDrain)
 		return
 	}
 	done := d.done
@@ -129,7 +129,8 @@ func (d *Drainer) describeMissingRecipient() string {
 	return "a host that is not leaving or drained"
 }
 
-func (d *Drainer) listCandidates(roundCount int) []hostid.Node {
+// listCandidates returns the hosts to ask in round number roundCount. Those of other domains must pass mayExportTo.
+func (d *Drainer) listCandidates(roundCount int, mayExportTo func(*epoch.Epoch) bool) []hostid.Node {
 	var nodes []hostid.Node
 	for span := range d.host.Allocator.CopySpace().Owned.Spans() {
 		for _, id := range d.host.ListAdjacentOwners(span) {
@@ -138,17 +139,23 @@ func (d *Drainer) listCandidates(roundCount int) []hostid.Node {
 			}
 		}
 	}
-	siteNodes := d.host.ListActiveNodes(d.host.Member.Self().Domain)
-	allowsExport := roundCount >= firstExportRound || len(siteNodes) <= 1
+	allowsExport := roundCount >= firstExportRound || len(d.host.ListActiveNodes(d.host.Member.Self().Domain)) <= 1
+	epochs := slices.DeleteFunc(slices.Clone(d.host.State.Epochs()), func(newest *epoch.Epoch) bool {
+		return !d.host.IsOwnDomain(newest.Domain) && (!allowsExport || !mayExportTo(newest))
+	})
 	for _, peer := range d.host.Network.Neighbors() {
-		if allowsExport || slices.Contains(siteNodes, peer.Node) {
+		// A joiner that has no row yet can consent too.
+		isCandidate := func(newest *epoch.Epoch) bool {
+			return newest.FindActiveMember(peer.Node) != nil || (allowsExport && newest.Site == peer.Site)
+		}
+		if slices.ContainsFunc(epochs, isCandidate) {
 			nodes = append(nodes, peer.Node)
 		}
 	}
-	// Every adjacent owner and neighbor may be leaving too.
-	for _, newest := range d.host.State.Epochs() {
-		if roundCount > 1 && len(newest.Members) > 0 && (allowsExport || d.host.IsOwnDomain(newest.Domain)) {
-			nodes = append(nodes, newest.Members[d.host.Random.IntN(len(newest.Members))].ID.Node)
+	// Every adjacent owner and neighbor may be leaving or drained too.
+	for _, newest := range epochs {
+		if members := newest.ListUndrainedMembers(); roundCount > 1 && len(members) > 0 {
+			nodes = append(nodes, members[d.host.Random.IntN(len(members))].ID.Node)
 		}
 	}
 	return nodes

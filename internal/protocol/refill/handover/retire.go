@@ -1,9 +1,11 @@
 package handover
 
 import (
+	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hold"
 	"ringlet/internal/protocol/ownership"
 )
@@ -12,7 +14,7 @@ import (
 // share one.
 const retirementInterval = time.Second
 
-// SetRetiring starts or ends `ringlet drain`. A retiring host gives each free address to a peer of its site, and orders
+// SetRetiring follows the start or end of a drain. A retiring host gives each free address to a peer of its site, and orders
 // space only for a waiting request. Unlike Drain, it keeps its allocator open.
 func (d *Drainer) SetRetiring(isRetiring bool) {
 	if isRetiring == d.sender.IsRetiring {
@@ -25,9 +27,6 @@ func (d *Drainer) SetRetiring(isRetiring bool) {
 	}
 	d.handleDemandChange()
 }
-
-// IsRetiring returns the last argument of SetRetiring.
-func (d *Drainer) IsRetiring() bool { return d.sender.IsRetiring }
 
 // CollectSurplus returns the addresses that a retiring host has yet to give away. They include the unused ones of a
 // static reservation, whose next claim would otherwise wait for the host's reclaim.
@@ -42,9 +41,13 @@ func (d *Drainer) offerSurplus() {
 	if d.sender.IsDraining || !d.sender.CanGive() || d.CollectSurplus().IsEmpty() {
 		return
 	}
-	// The site keeps its space for a split, so these rounds stop short of exports.
-	d.retirementRoundCount = min(d.retirementRoundCount+1, firstExportRound-1)
-	d.consents.collectConsent(d.listCandidates(d.retirementRoundCount), func(recipients []ownership.Recipient) {
+	// The site keeps its space for a split.
+	isInSite := func(newest *epoch.Epoch) bool {
+		return newest.Site == d.host.State.Epoch(d.host.Member.Self().Domain).Site
+	}
+	d.retirementRoundCount++
+	candidates := slices.DeleteFunc(d.listCandidates(d.retirementRoundCount, isInSite), epoch.CollectDrainedNodes(d.host.State.Epochs()).Contains)
+	d.consents.collectConsent(candidates, func(recipients []ownership.Recipient) {
 		if d.sender.IsRetiring && len(recipients) > 0 {
 			d.distributeSpace(d.CollectSurplus(), recipients)
 		}

@@ -7,13 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/testing/simulator"
 )
 
 func setRetiring(isRetiring bool, hosts ...*simulator.Host) {
 	for _, host := range hosts {
-		host.RunOnLoop("drain", func() { host.Node.Refill.SetRetiring(isRetiring) })
+		host.RequestDrain(api.DrainRequest{Cancels: !isRetiring})
 	}
 }
 

@@ -1,20 +1,19 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-// drainHosts runs `ringlet drain` on each of hosts.
+// drainHosts starts a drain on each of hosts.
 func drainHosts(hosts ...*host) {
 	for _, drained := range hosts {
-		drained.RunOnLoop("drain", func() { drained.Node.Refill.SetRetiring(true) })
+		drained.RequestDrain(api.DrainRequest{})
 	}
 }
 
@@ -35,11 +34,8 @@ func TestSiteKeepsItsQuorumWhenDrainedHostsAreTerminatedTogether(t *testing.T) {
 		simulator.DestroyHosts(previous...)
 
 		joiner := s.AddHost("a")
-		var stall error
-		if !s.PollUntil(2*promisedTimeout, joiner.IsServing) {
-			stall = errors.New("the next host cannot join: " + s.ExplainStrandedSpace())
-		}
-		knownbug.ExpectFailure(t, "N531", stall, "the next host cannot join")
+		s.True(s.PollUntil(2*promisedTimeout, joiner.IsServing), "the next host cannot join")
+		s.RequireWithin(promisedTimeout, s.ExplainStrandedSpace)
 	})
 }
 
@@ -59,11 +55,8 @@ func TestRingComesToRestBesideADrainedHostWithContainers(t *testing.T) {
 		s.RunFor(2 * time.Minute)
 		countBefore := s.SumCounters()["refill.fragments_returned"]
 		s.RunFor(time.Minute)
-		var violation error
-		if count := s.SumCounters()["refill.fragments_returned"] - countBefore; count > 0 {
-			violation = fmt.Errorf("%d fragments were returned after 2 idle minutes", count)
-		}
-		knownbug.ExpectFailure(t, "N532", violation, "fragments were returned")
+		s.Equal(countBefore, s.SumCounters()["refill.fragments_returned"], "fragments were returned after 2 idle minutes")
+		s.Equal(containerCount/2, drained.Node.Allocator.Counts().Owned)
 	})
 }
 
@@ -81,10 +74,6 @@ func TestDrainKeepsTheSpaceInASiteWithoutAnotherActiveHost(t *testing.T) {
 		s.Positive(countBefore)
 		drainHosts(drained)
 		s.RunFor(settleTime)
-		var violation error
-		if count := countOwned(drained, drained.ID()); count < countBefore {
-			violation = fmt.Errorf("the drain exported %d of %d addresses", countBefore-count, countBefore)
-		}
-		knownbug.ExpectFailure(t, "N533", violation, "the drain exported")
+		s.GreaterOrEqual(countOwned(drained, drained.ID()), countBefore, "the drain has exported addresses")
 	})
 }

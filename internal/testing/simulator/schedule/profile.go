@@ -33,6 +33,7 @@ type profile struct {
 	hasSlowDisks       bool
 	// hasSlowHosts adds round trips and syncs up to the limits of the manual.
 	hasSlowHosts bool
+	hasDrains    bool
 	// storedVersion, if not 0, is the cluster version of the logs from which the hosts start among the first faults.
 	storedVersion replica.Version
 }
@@ -89,6 +90,7 @@ func drawProfile(seed uint64) profile {
 	p.options.LargeSiteMemberCount = drawChoice(random, 0, 1, 1)
 	p.drawQuorumActions()
 	p.drawSlowHostActions()
+	p.drawDrainActions()
 	return p
 }
 

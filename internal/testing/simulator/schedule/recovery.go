@@ -38,9 +38,12 @@ func (r *run) healFaults() {
 func (r *run) requireRecovery() {
 	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	r.requireIdleCluster()
-	if r.hasSlowHosts {
+	switch {
+	case r.hasSlowHosts:
 		r.requireSlowHostSurvives()
-	} else if r.injectIdentityFault() {
+	case r.hasDrains:
+		r.requireQuorumAfterDrains()
+	case r.injectIdentityFault():
 		r.requireIdleCluster()
 	}
 	for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {

@@ -27,7 +27,7 @@ var rarePaths = []string{
 	"refill.fragments_returned", "refill.requests_timed_out", "refill.requests_refused", "refill.queries_flooded",
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
 	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_livenessRequest",
-	"schedule.slow_host_declared", "membership.poll_extended", "overlay.presence_floods",
+	"schedule.drained_host_terminated", "schedule.slow_host_declared", "membership.poll_extended", "overlay.presence_floods",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
 	"overlay.contacts_followed", "overlay.superseded", "verification.blocked", "verification.provisional", "verification.messages_held",
 }
@@ -36,7 +36,7 @@ func TestFixedSeedsPassAndReachRarePaths(t *testing.T) {
 	summary := Campaign{FirstSeed: 1, SeedCount: 1500, MaxFailureCount: 5}.Run()
 	require.Empty(t, summary.Failures, "replay a seed with: go run ./tools/simulate trace SEED")
 	expectedNames := slices.Concat(rarePaths, triggerCounters)
-	for _, known := range slices.Concat(allActions, quorumActions, identityFaults) {
+	for _, known := range slices.Concat(allActions, quorumActions, drainActions, identityFaults) {
 		expectedNames = append(expectedNames, known.name)
 	}
 	for _, name := range expectedNames {

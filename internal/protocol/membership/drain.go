@@ -1,0 +1,74 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+)
+
+// DrainSource says who has drained the host. A source cannot cancel or replace the drain of a higher one.
+// Values are part of the on-disk format.
+type DrainSource uint8
+
+// The sources.
+const (
+	NotDrained DrainSource = iota
+	DrainedByAutoscaler
+	DrainedByOperator
+)
+
+// GetDrainSource returns who has drained the host, or NotDrained.
+func (m *Membership) GetDrainSource() DrainSource { return m.identity.DrainSource }
+
+// SetDrainSource durably starts or ends the drain. It requests the rounds that record the change, and that move the host's votes.
+func (m *Membership) SetDrainSource(source DrainSource) {
+	identity := m.identity
+	if source == identity.DrainSource {
+		return
+	}
+	if identity.isDrained() != (source != NotDrained) {
+		identity.DrainRecordedEpoch = identity.AnsweredEpoch + 2
+	}
+	identity.DrainSource = source
+	identity.saveIdentity()
+	m.domains.restartNotices()
+}
+
+// ExplainRemainingVote says why the termination of the drained host could cost a domain a vote. It is empty if it cannot.
+func (m *Membership) ExplainRemainingVote() string {
+	epochs := m.leaver.listVotingEpochs()
+	for _, newest := range m.replica.Epochs() {
+		// The successor of the last epoch under which the host has answered without the drain may make it a voter.
+		mayBeSelected := newest.Domain == m.Self().Domain && newest.Number+1 < m.identity.DrainRecordedEpoch
+		if mayBeSelected || newest.IsGapVoter(m.self.Node) {
+			epochs = append(epochs, newest)
+		}
+	}
+	switch index := slices.IndexFunc(epochs, func(newest *epoch.Epoch) bool { return !m.EstimateQuorum(newest) }); {
+	case len(epochs) == 0:
+		return ""
+	case index >= 0:
+		return m.ExplainMissingQuorum(epochs[index])
+	case !m.hasUndrainedPeer():
+		return fmt.Sprintf("it is a voter of site %q, and every other active host is drained too", epochs[0].Site)
+	default:
+		return fmt.Sprintf("no round has replaced it as a voter of site %q yet", epochs[0].Site)
+	}
+}
+
+func (k *identityKeeper) isDrained() bool { return k.DrainSource != NotDrained }
+
+// hasUndrainedPeer reports whether another active host, of any domain, could take over a vote.
+func (p *process) hasUndrainedPeer() bool {
+	return epoch.HasUndrainedMember(p.replica.Epochs(), func(node hostid.Node) bool { return node == p.self.Node })
+}
+
+// needsDrainRound reports whether the domain of newest has yet to learn of a drain or its end, or to replace the drained host as a voter.
+func (k *identityKeeper) needsDrainRound(newest *epoch.Epoch) bool {
+	if newest.Number < k.DrainRecordedEpoch && newest.HasState(k.getAdmittedID(), epoch.Active) {
+		return true
+	}
+	return k.isDrained() && k.mayBeVoter(newest) && k.hasUndrainedPeer() && !newest.IsObsolete(k.replica.Epochs(), k.replica.Ring(), k.self.Node)
+}

@@ -1,0 +1,171 @@
+package membership_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/api"
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/simulator"
+)
+
+const drainTimeout = 30 * time.Second
+
+func requireDrained(t *testing.T, cluster *simulator.Cluster, hosts ...*simulator.Host) {
+	t.Helper()
+	require.True(t, cluster.DrainHosts(drainTimeout, hosts, func(*simulator.Host) {}))
+}
+
+func getRemainingVote(host *simulator.Host) string {
+	return host.RequestDrain(api.DrainRequest{}).Wait().Result.RemainingVote
+}
+
+func requireJoinAndReclaim(t *testing.T, cluster *simulator.Cluster, site string) {
+	t.Helper()
+	joiner := cluster.AddHost(site)
+	require.True(t, cluster.PollUntil(time.Minute, joiner.IsServing))
+	cluster.RequireWithin(time.Minute, cluster.ExplainStrandedSpace)
+}
+
+func TestHostsCanBeTerminatedAsSoonAsTheirDrainsReturn(t *testing.T) {
+	for _, test := range []struct {
+		previousCount, addedCount int
+		otherSites                []int
+		version                   replica.Version
+	}{
+		{3, 3, nil, replica.Version6}, {3, 1, nil, replica.Version6}, {3, 3, nil, replica.Version5}, {30, 2, nil, replica.Version6},
+		// The drained hosts are also the borrowed voters of the other sites.
+		{6, 1, []int{1, 2}, replica.Version6},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/22", HasFenceHook: true, FoundingVersion: test.version}
+				cluster, sites := simulator.NewBootstrapped(t, options, append([]int{test.previousCount}, test.otherSites...)...)
+				added := cluster.AddHosts("a", test.addedCount)
+				cluster.RunFor(10 * time.Second)
+				cluster.SetSeeds(added...)
+				require.True(t, cluster.DrainHosts(drainTimeout, sites[0], (*simulator.Host).Destroy))
+				requireJoinAndReclaim(t, cluster, "a")
+				require.Len(t, added[0].Node.Replica.Epochs(), len(sites), "a joiner has needed a new domain")
+			}
+		})
+	}
+}
+
+func TestDrainWaitsForARoundThatTheHostHasAnsweredBefore(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	host := sites[0][3]
+	requireDrained(t, cluster, host)
+	cluster.RunFor(10 * time.Second)
+	var held []*simulator.Message
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindProposal {
+			held = append(held, message)
+		} else {
+			message.Deliver()
+		}
+	}
+	host.RequestDrain(api.DrainRequest{Cancels: true})
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return len(held) > 0 }))
+	require.False(t, getEpoch(host).IsRecentVoter(host.ID().Node))
+	require.NotEmpty(t, getRemainingVote(host), "the held proposal makes the host a voter")
+}
+
+func TestDrainOutlastsAPowerLossUntilItIsCanceled(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
+	host, node := sites[0][0], sites[0][0].ID().Node
+	require.NoError(t, host.RequestDrain(api.DrainRequest{}).Wait().Err)
+	host.CutPower()
+	host.Start()
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.Equal(t, epoch.DrainedNodes{node}, getEpoch(sites[0][1]).ListDrainedNodes())
+	require.False(t, getEpoch(host).IsRecentVoter(node))
+	require.Zero(t, host.Node.Allocator.Counts().Owned)
+
+	require.NoError(t, host.RequestDrain(api.DrainRequest{Cancels: true}).Wait().Err)
+	host.CutPower()
+	host.Start()
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.Empty(t, getEpoch(sites[0][1]).ListDrainedNodes())
+	require.True(t, getEpoch(host).Voters.Contains(node))
+	require.Positive(t, host.Node.Allocator.Counts().Free)
+}
+
+func TestAutoscalerCancelsOnlyItsOwnDrain(t *testing.T) {
+	_, sites := simulator.NewBootstrapped(t, simulator.Options{}, 2)
+	host := sites[0][0]
+	for _, step := range []struct {
+		request  api.DrainRequest
+		expected membership.DrainSource
+	}{
+		{api.DrainRequest{IsFromAutoscaler: true}, membership.DrainedByAutoscaler},
+		{api.DrainRequest{IsFromAutoscaler: true, Cancels: true}, membership.NotDrained},
+		{api.DrainRequest{IsFromAutoscaler: true}, membership.DrainedByAutoscaler},
+		{api.DrainRequest{}, membership.DrainedByOperator},
+		{api.DrainRequest{IsFromAutoscaler: true}, membership.DrainedByOperator},
+		{api.DrainRequest{IsFromAutoscaler: true, Cancels: true}, membership.DrainedByOperator},
+		{api.DrainRequest{Cancels: true}, membership.NotDrained},
+	} {
+		host.RequestDrain(step.request).Wait()
+		require.Equal(t, step.expected, host.Node.Membership.GetDrainSource(), "%+v", step.request)
+	}
+}
+
+// An autoscaler may taint every node before it starts their replacements, which may be in a new site.
+func TestFullyDrainedClusterKeepsItsVotersUntilAHostJoins(t *testing.T) {
+	for _, site := range []string{"a", "b"} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, 3)
+		require.False(t, cluster.DrainHosts(drainTimeout, sites[0], func(*simulator.Host) { require.Fail(t, "a drain has succeeded") }))
+		require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+		require.Len(t, getEpoch(sites[0][0]).Voters, 3)
+		require.Contains(t, getRemainingVote(sites[0][0]), "every other active host is drained too")
+
+		added := cluster.AddHosts(site, 2)
+		cluster.RunFor(10 * time.Second)
+		cluster.SetSeeds(added...)
+		for _, host := range sites[0] {
+			require.Empty(t, getRemainingVote(host))
+		}
+		simulator.DestroyHosts(sites[0]...)
+		require.NoError(t, added[0].Reclaim(true, sites[0][0].ID(), sites[0][1].ID(), sites[0][2].ID()).Wait().Err)
+		requireJoinAndReclaim(t, cluster, site)
+	}
+}
+
+func TestDrainWithoutAQuorumFinishesAfterTheHeal(t *testing.T) {
+	cluster, host := createBorrowedVoter(t)
+	cluster.IsolateSite("b")
+	require.False(t, cluster.DrainHosts(drainTimeout, []*simulator.Host{host}, func(*simulator.Host) {}))
+	require.Contains(t, getRemainingVote(host), `no quorum (a majority of the 3 voters) of site "b"`)
+	cluster.Heal()
+	requireDrained(t, cluster, host)
+}
+
+func TestDrainedHostGetsNoTakeover(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	requireDrained(t, cluster, sites[0][:3]...)
+	destroyed := sites[0][3]
+	cluster.AddHosts("a", 2)
+	cluster.RunFor(10 * time.Second)
+	require.NoError(t, sites[0][4].Reclaim(true, simulator.DestroyHosts(destroyed)...).Wait().Err)
+	newest := getEpoch(sites[0][4])
+	require.NotEmpty(t, newest.Records)
+	for _, record := range newest.Records {
+		require.False(t, newest.ListDrainedNodes().Contains(record.Owner.Node))
+	}
+}
+
+func TestLastUndrainedHostVotesAgainAfterARefusedLeave(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	requireDrained(t, cluster, sites[0][:2]...)
+	require.ErrorContains(t, sites[0][2].Leave().Wait().Err, "not leaving or drained")
+	cluster.RunFor(drainTimeout)
+	require.Equal(t, epoch.Voters{sites[0][2].ID()}, getEpoch(sites[0][0]).Voters)
+}

@@ -1,0 +1,64 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"ringlet/internal/api"
+	"ringlet/internal/testing/simulator"
+)
+
+const (
+	// One in drainPeriod schedules without slow hosts has drains.
+	drainPeriod = 6
+	// drainTimeout is how long `ringlet drain` waits for the votes.
+	drainTimeout = 30 * time.Second
+)
+
+// A drain outlasts the faults, so the liveness phase also covers drained hosts.
+var drainActions = []action{
+	{"schedule.drain", 3, func(r *run) { r.drawHost().RequestDrain(api.DrainRequest{}) }},
+	{"schedule.cancel_drain", 2, func(r *run) { r.drawHost().RequestDrain(api.DrainRequest{Cancels: true}) }},
+	{"schedule.terminate_drained", 1, func(r *run) { r.terminateDrainedHosts(r.drawDuration(time.Second, drainTimeout/3)) }},
+}
+
+// drawDrainActions has its own generator, so that the other schedules do not depend on it.
+func (p *profile) drawDrainActions() {
+	p.hasDrains = !p.hasSlowHosts && rand.New(rand.NewPCG(p.options.Seed, 531)).IntN(drainPeriod) == 0
+	if !p.hasDrains {
+		return
+	}
+	for _, candidate := range drainActions {
+		p.actions = append(p.actions, slices.Repeat([]action{candidate}, candidate.weight*(1+len(p.actions)/32))...)
+	}
+}
+
+// terminateDrainedHosts drains about half or all of the removable hosts, and destroys each at the instant at which its command succeeds.
+func (r *run) terminateDrainedHosts(timeout time.Duration) (hosts []*simulator.Host) {
+	takesAll := r.Random.IntN(2) == 0
+	hosts = r.FilterHosts(func(host *simulator.Host) bool {
+		return host.IsServing() && r.isRemovable(host) && (takesAll || r.Random.IntN(2) == 0)
+	})
+	r.DrainHosts(timeout, hosts, func(host *simulator.Host) {
+		r.survivor.Counters.Increment("schedule.drained_host_terminated")
+		r.destroyHost(host)
+	})
+	return hosts
+}
+
+// requireQuorumAfterDrains terminates drained hosts of the idle cluster. No domain may lose its quorum, and each other drain must have moved its votes.
+func (r *run) requireQuorumAfterDrains() {
+	r.survivor.RequestDrain(api.DrainRequest{Cancels: true}).Wait()
+	hosts := r.terminateDrainedHosts(drainTimeout)
+	for _, host := range hosts {
+		if host.IsRunning() && host.Node.Membership.ExplainRemainingVote() != "" {
+			r.ReportViolation(simulator.Liveness, "the drained host %s keeps a vote: %s", host, host.Node.Membership.ExplainRemainingVote())
+		}
+	}
+	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
+	if r.hasLostQuorum(r.survivor) {
+		r.ReportViolation(simulator.Liveness, "the termination of drained hosts has ended a quorum")
+	}
+	r.requireIdleCluster()
+}
