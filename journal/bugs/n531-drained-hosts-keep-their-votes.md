@@ -1,11 +1,13 @@
-# N531: terminating drained hosts together loses the quorum (open)
+# N531: terminating drained hosts together loses the quorum
 
 **Found by.** A model as tester, with the chart of commit 6a547762 on Kubernetes.
 
 **Symptom.** Three new nodes join three old ones, which are drained and then terminated as one batch. The old ones stay members, and the next node never becomes ready. Terminating them one at a time works.
 
-**Cause.** `drain` sets a flag only in the refill protocol. `selectVoters` replaces a responder only if it `IsLeaving`, which only `leave` sets. So the drained hosts are still half of the six voters.
+**Cause.** `drain` set a flag only in the refill protocol. `selectVoters` replaces a responder only if it `IsLeaving`, which only `leave` set. So the drained hosts were still half of the six voters.
 
-**Next.** State the drain in the answer to a poll, start a round when it changes, and prefer other hosts as voters. `drain` should finish only once the host no longer votes, or no replacement exists. No fix has been tried.
+**Fix.** A [drained host](../drained-hosts.md) answers polls with `IsLeaving`, and requests rounds until no domain lists it as a voter. `drain` succeeds only then. The chart's agent applies a taint within 0.25 s instead of 2 s.
 
-**Test.** `TestSiteKeepsItsQuorumWhenDrainedHostsAreTerminatedTogether` is expected to fail.
+**Tests.** `TestSiteKeepsItsQuorumWhenDrainedHostsAreTerminatedTogether`, and `membership/drain_test.go`, which destroys each host at the instant at which its command succeeds. A sixth of the campaign's schedules without slow hosts do the same, and may not use `recover` for it.
+
+**Cost.** A drain causes up to two rounds in each domain in which the host votes, and its end one. Fewer hosts vote: a cluster of three with one drained host tolerates no failure of the other two. A site whose hosts are all drained borrows all its voters, so it has no quorum in a split.

@@ -169,3 +169,14 @@ func TestLastUndrainedHostVotesAgainAfterARefusedLeave(t *testing.T) {
 	cluster.RunFor(drainTimeout)
 	require.Equal(t, epoch.Voters{sites[0][2].ID()}, getEpoch(sites[0][0]).Voters)
 }
+
+func TestDrainedHostFoundsNoDomainBesideAnUndrainedOne(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 6)
+	requireDrained(t, cluster, sites[0][1:]...)
+	for _, site := range []string{"b", "c", "d"} {
+		require.True(t, cluster.PollUntil(time.Minute, cluster.AddHost(site).IsServing))
+	}
+	for _, drained := range sites[0][1:] {
+		require.Zero(t, drained.Counters["membership.domain_founded"])
+	}
+}

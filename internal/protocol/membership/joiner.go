@@ -96,6 +96,10 @@ func (a *admitter) selectFounder(index int) hostid.Node {
 		newest = domains[near]
 	}
 	founders := slices.DeleteFunc(newest.ListActiveNodes(), a.health.IsSuspected)
+	// The founder is the new domain's only voter until its first round.
+	if undrained := slices.DeleteFunc(slices.Clone(founders), newest.ListDrainedNodes().Contains); len(undrained) > 0 {
+		founders = undrained
+	}
 	if len(founders) == 0 {
 		return 0
 	}

@@ -61,6 +61,15 @@ func TestAutoscalerTaintDrainsTheDaemon(t *testing.T) {
 		setTaint("DeletionCandidateOfClusterAutoscaler")
 		pod.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.False(t, status.IsDrained) })
 	}
+	setTaint("karpenter.sh/disrupted")
+	pod.waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.True(t, status.IsDrainedByAutoscaler) })
+	pod.stop()
+	setTaint("removed")
+	pod = node.startPod(podSpec{})
+	pod.waitForStatus(t, func(t *assert.CollectT, status api.Status) {
+		assert.True(t, status.ClusterID != "" && !status.IsDrained, "the next pod must cancel the saved drain")
+	})
+
 	_, err := client.Post[api.DrainResult](t.Context(), pod.client, api.DrainPath, nil)
 	require.NoError(t, err)
 	time.Sleep(2 * supervisor.CheckInterval)
