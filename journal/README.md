@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Evidence that names a live host](mistaken-evidence.md)
 - [A slow host is not a gone host](presence-checks.md)
 - [Returning the space of autoscaled nodes](retirement.md)
+- [Making a drain known](drained-hosts.md)
 - [Closing a lost domain instead of reviving it](closure.md)
 - [Committing a recovery](recovery.md)
 - [Finishing a recovery while hosts come and go](recovery-under-churn.md)

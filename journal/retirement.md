@@ -14,7 +14,7 @@ A powered-off, deleted node stranded 114,689 addresses until a script reported i
 - The first version kept pinned addresses, and gave away only free ones. That left the unused addresses of a static reservation on the node, so a replica's next start would have waited for the reclaim. It now gives away all that a transfer on demand may take.
 - Without the demand of zero, a drained host had ordered 128 addresses again within a second (simulated).
 - A drained matchmaker at first also stopped collecting space for other sites. A random test of drains, crashes and splits found the result in its first seed: with all of one site drained, a host of another was refused with 132 addresses free. It now collects, and 300 seeds pass (simulated).
-- The drain is not saved. The agent repeats it after each restart of the daemon, and a saved one would need to record who may cancel it.
+- The drain was not saved at first, because a saved one needs to record who may cancel it. It [now is](drained-hosts.md).
 - `DeletionCandidateOfClusterAutoscaler` is ignored. It marks every underused node, and each start there would wait for a peer.
 
 ## What proves a termination
