@@ -48,7 +48,7 @@ func TestRetiredSiteStopsCountingFromVersion6(t *testing.T) {
 	retired := createSiteDomain(2)
 	retired.Number, retired.Members[0].State = 2, epoch.Fenced
 	require.NoError(t, state.StoreEpoch(retired, 1))
-	require.ErrorContains(t, state.CheckSiteLimit("new"), "ringlet cluster-version raise")
+	require.ErrorContains(t, state.CheckSiteLimit("new"), "raise the cluster version")
 
 	require.NoError(t, state.RaiseVersion(replica.Version6))
 	require.NoError(t, state.CheckSiteLimit("new"))

@@ -16,7 +16,7 @@ func (r *Replica) CheckSiteLimit(site string) error {
 		return nil
 	}
 	if !r.Supports(FeatureUnlimitedDomains) {
-		return fmt.Errorf("the cluster has had %d domains, and cluster version %d allows %d; upgrade all hosts, and run `ringlet cluster-version raise`",
+		return fmt.Errorf("the cluster has had %d domains, and cluster version %d allows %d; upgrade all hosts, and raise the cluster version",
 			len(r.epochs), r.Version(), MaxSiteCount)
 	}
 	sites := make(map[string]bool)
