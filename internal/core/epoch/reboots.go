@@ -109,6 +109,9 @@ func (e *Epoch) getBoot(node hostid.Node) VoterBoot {
 	return VoterBoot{}
 }
 
+// GetBootToken returns the token with which the recent voter node last answered a poll.
+func (e *Epoch) GetBootToken(node hostid.Node) uint64 { return e.getBoot(node).Token }
+
 // IsRebootedVoter reports whether node, whose boot token is token, may have lost what it stored as a voter of e.
 // A host that has never rebooted has the token 0.
 func (e *Epoch) IsRebootedVoter(node hostid.Node, token uint64) bool {

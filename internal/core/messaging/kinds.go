@@ -18,27 +18,29 @@ const (
 
 // Package membership.
 const (
-	KindAnswerBatch          Kind = 0x10
-	KindRingAnswerBatch      Kind = 0x11
-	KindWriteRequest         Kind = 0x20
-	KindWriteAcknowledgement Kind = 0x21
-	KindPoll                 Kind = 0x22
-	KindAnswer               Kind = 0x23
-	KindProposal             Kind = 0x24
-	KindAcceptance           Kind = 0x25
-	KindNotice               Kind = 0x26
-	kindResume               Kind = 0x27 // Only daemons at cluster version 4 send it.
-	KindDomainRequest        Kind = 0x28
-	KindLivenessRequest      Kind = 0x29
-	KindLivenessAnswer       Kind = 0x2a
-	KindHeartbeat            Kind = 0x2f
-	KindArchiveRequest       Kind = 0x36
-	KindArchiveAnswer        Kind = 0x37
-	KindSplitReport          Kind = 0x30
-	KindRelease              Kind = 0x3d
-	KindMemberAnswer         Kind = 0x3a
-	KindSplitPoll            Kind = 0x3b
-	KindSplitAnswer          Kind = 0x3c
+	KindAnswerBatch               Kind = 0x10
+	KindRingAnswerBatch           Kind = 0x11
+	KindDelegation                Kind = 0x12
+	KindDelegationAcknowledgement Kind = 0x13
+	KindWriteRequest              Kind = 0x20
+	KindWriteAcknowledgement      Kind = 0x21
+	KindPoll                      Kind = 0x22
+	KindAnswer                    Kind = 0x23
+	KindProposal                  Kind = 0x24
+	KindAcceptance                Kind = 0x25
+	KindNotice                    Kind = 0x26
+	kindResume                    Kind = 0x27 // Only daemons at cluster version 4 send it.
+	KindDomainRequest             Kind = 0x28
+	KindLivenessRequest           Kind = 0x29
+	KindLivenessAnswer            Kind = 0x2a
+	KindHeartbeat                 Kind = 0x2f
+	KindArchiveRequest            Kind = 0x36
+	KindArchiveAnswer             Kind = 0x37
+	KindSplitReport               Kind = 0x30
+	KindRelease                   Kind = 0x3d
+	KindMemberAnswer              Kind = 0x3a
+	KindSplitPoll                 Kind = 0x3b
+	KindSplitAnswer               Kind = 0x3c
 )
 
 // Package bootstrap.

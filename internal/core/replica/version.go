@@ -70,6 +70,8 @@ const (
 	FeatureReversedRanges = Feature(Version6)
 	// FeatureUnlimitedDomains limits only the sites that have members. An older daemon merges at most MaxSiteCount domains.
 	FeatureUnlimitedDomains = Feature(Version6)
+	// FeatureDelegatedVotes lets a borrowed voter leave by passing its vote to a proxy.
+	FeatureDelegatedVotes = Feature(Version6)
 	// FeatureDatagrams sends claims, grants and quorum writes to a member without a link as datagrams.
 	FeatureDatagrams = Feature(Version6)
 )

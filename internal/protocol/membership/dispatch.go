@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"ringlet/internal/core/hostid"
@@ -12,7 +14,12 @@ func (m *Membership) registerHandlers() {
 	registerHandler(m, messaging.KindWriteRequest, m.handleWriteRequest)
 	registerHandler(m, messaging.KindWriteAcknowledgement, m.handleWriteAcknowledgement)
 	registerHandler(m, messaging.KindPoll, func(from hostid.Node, message *poll) error {
-		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.responder.handlePoll(from, message) })
+		return m.dispatchToDomain(message.Header, func(d *domain) error {
+			if message.IsDirect {
+				defer m.delegator.answerPoll(from, message)
+			}
+			return d.responder.handlePoll(from, message)
+		})
 	})
 	registerHandler(m, messaging.KindAnswer, m.handleAnswer)
 	registerHandler(m, messaging.KindMemberAnswer, m.handleAnswer)
@@ -23,10 +30,14 @@ func (m *Membership) registerHandlers() {
 		return m.handleAnswerBatch(from, batch, true)
 	})
 	registerHandler(m, messaging.KindProposal, func(from hostid.Node, message *proposal) error {
-		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.voter.handleProposal(from, message) })
+		return m.dispatchToDomain(message.Header, func(d *domain) error {
+			return errors.Join(d.voter.handleProposal(from, message), m.delegator.handleProposal(from, message))
+		})
 	})
 	registerHandler(m, messaging.KindAcceptance, func(from hostid.Node, message *acceptance) error {
-		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.coordinator.handleAcceptance(from, message) })
+		return m.dispatchToDomain(message.Header, func(d *domain) error {
+			return d.coordinator.handleAcceptance(cmp.Or(message.ProxiedVoter, from), message)
+		})
 	})
 	registerHandler(m, messaging.KindHeartbeat, func(from hostid.Node, message *heartbeat) error {
 		return m.dispatchToDomain(message.Header, func(d *domain) error { return d.scheduler.handleHeartbeat(from, message) })
@@ -39,6 +50,8 @@ func (m *Membership) registerHandlers() {
 			return d.notices.handleNotice(from, message)
 		})
 	})
+	registerHandler(m, messaging.KindDelegation, m.delegator.handleDelegation)
+	registerHandler(m, messaging.KindDelegationAcknowledgement, m.delegator.handleAcknowledgement)
 	registerHandler(m, messaging.KindRelease, m.releases.handleRelease)
 	registerHandler(m, messaging.KindDomainRequest, m.founder.handleDomainRequest)
 }
@@ -58,7 +71,7 @@ func (m *Membership) handleAnswer(from hostid.Node, message *answer) error {
 		if err := m.replica.MergeRecords(message.Records, replica.Message); err != nil || !m.isRunning() {
 			return err
 		}
-		return d.coordinator.handleAnswer(from, message)
+		return d.coordinator.handleAnswer(cmp.Or(message.ProxiedVoter, from), message)
 	})
 }
 

@@ -29,7 +29,8 @@ type domain struct {
 // domainTable holds the host's state for every domain.
 type domainTable struct {
 	*process
-	freezer *freezer
+	freezer  *freezer
+	identity *identityKeeper
 
 	byID map[hostid.Domain]*domain
 	// voting lists, sorted, the domains whose newest epoch has this host as a voter.
@@ -38,10 +39,10 @@ type domainTable struct {
 }
 
 // findCurrentDomain returns the domain of a message, or nil if the message is
-// not for its newest epoch, or the domain is closed or frozen.
+// not for its newest epoch, the domain is closed or frozen, or the host has ended its vote there.
 func (t *domainTable) findCurrentDomain(message header) *domain {
 	newest := t.replica.Epoch(message.Domain)
-	if newest == nil || newest.Number != message.Epoch || t.replica.IsClosed(message.Domain) || t.freezer.isFrozen(newest) {
+	if newest == nil || newest.Number != message.Epoch || t.replica.IsClosed(message.Domain) || t.freezer.isFrozen(newest) || t.identity.hasEndedVote(message.Domain) {
 		return nil
 	}
 	return t.getDomain(message.Domain)

@@ -54,6 +54,8 @@ type identityRecord struct {
 	DrainSource DrainSource `cbor:"22,keyasint,omitempty"`
 	// DrainRecordedEpoch is the first epoch that cannot follow from an answer before the latest start or end of a drain.
 	DrainRecordedEpoch uint32 `cbor:"23,keyasint,omitempty"`
+	// Delegations holds the votes for which this host is the proxy. Once it has left, it passes them on, with its own.
+	Delegations []*delegatedVote `cbor:"24,keyasint,omitempty"`
 }
 
 // identityKeeper holds the host's identity, and logs what the host has done under it.
@@ -123,7 +125,7 @@ func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
 		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs, BootToken: k.BootToken,
-		DrainSource: k.DrainSource,
+		DrainSource: k.DrainSource, Delegations: k.Delegations,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.

@@ -25,12 +25,16 @@ var ErrLastHost = api.NewRefusal(api.OperationFailed, advice.CauseLastHost,
 // leaver runs `ringlet leave`.
 type leaver struct {
 	*process
-	identity *identityKeeper
-	member   *Membership
-	domains  *domainTable
-	freezer  *freezer
-	exports  *exporter
-	waitList *waitList
+	identity  *identityKeeper
+	member    *Membership
+	domains   *domainTable
+	freezer   *freezer
+	exports   *exporter
+	waitList  *waitList
+	delegator *delegator
+
+	// unreachable lists the domains whose votes the current leave passes to proxies, because no round could replace the host there.
+	unreachable []hostid.Domain
 }
 
 // Drain gives the host's space away, and calls done once.
@@ -71,18 +75,21 @@ func (l *leaver) isLastHost() bool {
 // pollBeforeLeave refuses a leave that a domain could not record, while it can still be undone.
 func (l *leaver) pollBeforeLeave(drain Drain, done func(error)) {
 	epochs := append(l.listVotingEpochs(), l.identity.findOwnDomain())
-	findWithoutQuorum := func(answered paxos.NodeSet) int {
-		return slices.IndexFunc(epochs, func(polled *epoch.Epoch) bool { return !l.freezer.hasReachedQuorum(polled, answered) })
+	listWithoutQuorum := func(answered paxos.NodeSet) []*epoch.Epoch {
+		return slices.DeleteFunc(slices.Clone(epochs), func(polled *epoch.Epoch) bool { return l.freezer.hasReachedQuorum(polled, answered) })
 	}
 	l.health.StartProbe(&health.Probe{
 		Targets: epoch.ListRecentVoters(epochs...), Timeout: health.QuorumTimeout, IsCommand: true,
-		IsSufficient: func(answered paxos.NodeSet) bool { return findWithoutQuorum(answered) < 0 },
+		IsSufficient: func(answered paxos.NodeSet) bool { return len(listWithoutQuorum(answered)) == 0 },
 		Done: func(answered paxos.NodeSet) {
-			if index := findWithoutQuorum(answered); index >= 0 {
-				l.refuseLeave(errors.New(l.member.ExplainMissingQuorum(epochs[index])), done)
-			} else {
-				l.awaitReplacement(drain, done)
+			for _, polled := range listWithoutQuorum(answered) {
+				if !l.delegator.canDelegate(polled) {
+					l.refuseLeave(errors.New(l.member.ExplainMissingQuorum(polled)), done)
+					return
+				}
+				l.unreachable = append(l.unreachable, polled.Domain)
 			}
+			l.awaitReplacement(drain, done)
 		},
 	})
 }
@@ -93,7 +100,7 @@ func (l *leaver) refuseLeave(cause error, done func(error)) {
 		// The next epoch may follow from an answer that still announced the leave.
 		l.environment.Post(func() { l.requestVote(own.Domain, own.Number+2, 0) })
 	}
-	l.identity.isLeaving = false
+	l.identity.isLeaving, l.unreachable = false, nil
 	done(fmt.Errorf("the host has not left: %w", cause))
 }
 
@@ -115,25 +122,37 @@ func (l *leaver) requestVote(domain hostid.Domain, lastNumber uint32, attemptCou
 	l.environment.AfterFunc(requestBackoff.ComputeDelay(attemptCount), func() { l.requestVote(domain, lastNumber, attemptCount+1) })
 }
 
-// listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may.
+// listVotingEpochs returns the newest epochs whose polls need this host, or whose successors may. It also counts the votes that it casts as a proxy.
 func (l *leaver) listVotingEpochs() []*epoch.Epoch {
 	return slices.DeleteFunc(slices.Clone(l.replica.Epochs()), func(newest *epoch.Epoch) bool {
-		mayVote := newest.IsRecentVoter(l.self.Node) || l.identity.mayBeVoter(newest)
-		return !mayVote || newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
+		return !l.hasOwnVote(newest) && len(l.identity.listProxiedVotes(newest.Domain)) == 0
+	})
+}
+
+func (l *leaver) hasOwnVote(newest *epoch.Epoch) bool {
+	mayVote := newest.IsRecentVoter(l.self.Node) || l.identity.mayBeVoter(newest)
+	return mayVote && !l.identity.hasEndedVote(newest.Domain) && !newest.IsObsolete(l.replica.Epochs(), l.replica.Ring(), l.self.Node)
+}
+
+// listAwaitedEpochs returns those of listVotingEpochs in which a round must replace the host. It passes on
+// its votes in the unreachable domains, and those that it casts as a proxy.
+func (l *leaver) listAwaitedEpochs() []*epoch.Epoch {
+	return slices.DeleteFunc(l.listVotingEpochs(), func(newest *epoch.Epoch) bool {
+		return !l.hasOwnVote(newest) || slices.Contains(l.unreachable, newest.Domain)
 	})
 }
 
 // canLeave reports whether nothing depends on this host any longer.
 func (l *leaver) canLeave() bool {
-	return len(l.exports.pending) == 0 && len(l.listVotingEpochs()) == 0
+	return len(l.exports.pending) == 0 && len(l.listAwaitedEpochs()) == 0 && len(l.delegator.listUnacknowledged()) == 0
 }
 
 // awaitReplacement runs drain, unless it is nil, only once no domain needs the host: no refusal returns the space.
 func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 	l.identity.isLeaving = true
 	l.domains.restartNotices()
-	l.waitList.waitForRounds(l.listVotingEpochs(), leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
-		switch voting := l.listVotingEpochs(); {
+	l.waitList.waitForRounds(l.listAwaitedEpochs(), leaveTimeout, func() bool { return l.canLeave() || l.isLastHost() }, func(bool) {
+		switch voting := l.listAwaitedEpochs(); {
 		case !l.isRunning() || l.identity.getAdmittedID().IsZero():
 			l.refuseLeave(errors.New("its identity ended during the leave; repeat the command"), done)
 		case l.canLeave() && drain != nil:
@@ -146,6 +165,9 @@ func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 			})
 		case l.canLeave():
 			l.countEvent("left")
+			for _, newest := range slices.DeleteFunc(l.listVotingEpochs(), func(newest *epoch.Epoch) bool { return !l.hasOwnVote(newest) }) {
+				l.delegator.endOwnVote(newest)
+			}
 			l.identity.setPhase(phaseLeft)
 			l.identity.notifyObservers()
 			l.publishLeave(done)
@@ -164,6 +186,7 @@ func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 // the host before it left may still make it a voter, so it keeps voting until then.
 func (l *leaver) publishLeave(done func(error)) {
 	l.domains.restartNotices()
+	l.delegator.retry.restartWithin(0)
 	isRecorded := func() bool { return l.hasEnded(l.identity.ID) && l.canLeave() }
 	l.waitList.waitForRounds([]*epoch.Epoch{l.replica.Epoch(l.identity.ID.Domain)}, leaveTimeout, isRecorded, func(isRecorded bool) {
 		if isRecorded {

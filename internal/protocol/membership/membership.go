@@ -30,6 +30,7 @@ type Membership struct {
 	exports     *exporter
 	unreported  *unreportedAddresses
 	leaver      *leaver
+	delegator   *delegator
 	unreachable *unreachableReporter
 	founder     *domainFounder
 	freezer     *freezer

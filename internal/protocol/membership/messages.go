@@ -174,6 +174,8 @@ type answer struct {
 	BootToken       uint64   `cbor:"20,keyasint,omitempty"`
 	// ChangeCounts holds the counts of suspended members that exceed those in their rows.
 	ChangeCounts map[hostid.Node]uint64 `cbor:"21,keyasint,omitempty"`
+	// ProxiedVoter, here and in acceptance, is the voter in whose name a proxy replies.
+	ProxiedVoter hostid.Node `cbor:"22,keyasint,omitempty"`
 }
 
 func (a *answer) checkFields(from hostid.Node, blockSize uint32) error {
@@ -194,10 +196,11 @@ type proposal struct {
 
 // acceptance answers a proposal, which was accepted if Promised equals Ballot.
 type acceptance struct {
-	Header    header       `cbor:"1,keyasint,omitzero"`
-	Ballot    paxos.Ballot `cbor:"2,keyasint"`
-	Promised  paxos.Ballot `cbor:"3,keyasint"`
-	BootToken uint64       `cbor:"20,keyasint,omitempty"`
+	Header       header       `cbor:"1,keyasint,omitzero"`
+	Ballot       paxos.Ballot `cbor:"2,keyasint"`
+	Promised     paxos.Ballot `cbor:"3,keyasint"`
+	BootToken    uint64       `cbor:"20,keyasint,omitempty"`
+	ProxiedVoter hostid.Node  `cbor:"22,keyasint,omitempty"`
 }
 
 // notice gives the voters a reason for a round.
@@ -214,6 +217,8 @@ type notice struct {
 	// NeedsRelay asks the receiving voter to pass the notice on to the others. It then sets Origin to the first sender.
 	NeedsRelay bool        `cbor:"8,keyasint,omitempty"`
 	Origin     hostid.Node `cbor:"9,keyasint,omitempty"`
+	// ProxiedVoters lists the voters whose proxy the first sender is.
+	ProxiedVoters []hostid.Node `cbor:"10,keyasint,omitempty"`
 }
 
 // domainRequest asks a member to found a domain for Site.

@@ -46,21 +46,23 @@ func FuzzMessage(f *testing.F) {
 	writes := []storedWrite{{firstHeader, request.Writes[0]}, {firstHeader, quorumWrite{Admission: &epoch.Member{ID: hostid.ID{Domain: 1, Epoch: 1, Node: 9}}}}}
 	relayed := codec.Encode(answer{Header: firstHeader, Ballot: ballot, Host: host})
 	for kind, body := range map[messaging.Kind]any{
-		messaging.KindWriteRequest:         request,
-		messaging.KindWriteAcknowledgement: writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, []writeAcknowledgement{{Header: firstHeader}}, 1},
-		messaging.KindPoll:                 poll{firstHeader, ballot, true, 1},
-		messaging.KindAnswer:               answer{Header: firstHeader, Ballot: ballot, Host: host, Writes: writes, Vote: &paxos.Acceptor{Promised: ballot}, Abandoned: []hostid.ID{peerID}},
-		messaging.KindMemberAnswer:         answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},
-		messaging.KindProposal:             h.createProposal(ballot),
-		messaging.KindAcceptance:           acceptance{firstHeader, ballot, ballot, 1},
-		messaging.KindNotice:               notice{firstHeader, true, []hostid.ID{peerID}, nil, []hostid.ID{foreignID}, false, true, 0},
-		messaging.KindHeartbeat:            heartbeat{firstHeader, ballot},
-		messaging.KindSplitReport:          map[int]any{1: 1, 2: true, 6: []map[int]any{{1: 1, 4: 1}}},
-		messaging.KindAnswerBatch:          answerBatch{firstHeader, waveID{Ballot: ballot, Number: 1}, []encodedAnswer{{Node: peerID.Node, Body: relayed}}, true},
-		messaging.KindDomainRequest:        domainRequest{Site: "b"},
-		messaging.KindLivenessRequest:      map[int]any{1: 1},
-		messaging.KindLivenessAnswer:       map[int]any{1: 1, 2: host},
-		messaging.KindRelease:              release{1, 0},
+		messaging.KindWriteRequest:              request,
+		messaging.KindWriteAcknowledgement:      writeAcknowledgement{firstHeader, []uint64{7}, peerID.Node, localID.Node, []writeAcknowledgement{{Header: firstHeader}}, 1},
+		messaging.KindPoll:                      poll{firstHeader, ballot, true, 1},
+		messaging.KindAnswer:                    answer{Header: firstHeader, Ballot: ballot, Host: host, Writes: writes, Vote: &paxos.Acceptor{Promised: ballot}, Abandoned: []hostid.ID{peerID}},
+		messaging.KindMemberAnswer:              answer{Header: firstHeader, Ballot: ballot, Host: host, Records: request.Writes[0].Exports, Suspects: []hostid.Node{9}},
+		messaging.KindProposal:                  h.createProposal(ballot),
+		messaging.KindAcceptance:                acceptance{firstHeader, ballot, ballot, 1, 0},
+		messaging.KindDelegation:                delegatedVote{Voter: peerID.Node, Header: firstHeader, Writes: writes},
+		messaging.KindDelegationAcknowledgement: delegationKey{1, peerID.Node},
+		messaging.KindNotice:                    notice{firstHeader, true, []hostid.ID{peerID}, nil, []hostid.ID{foreignID}, false, true, 0, []hostid.Node{fencedID.Node}},
+		messaging.KindHeartbeat:                 heartbeat{firstHeader, ballot},
+		messaging.KindSplitReport:               map[int]any{1: 1, 2: true, 6: []map[int]any{{1: 1, 4: 1}}},
+		messaging.KindAnswerBatch:               answerBatch{firstHeader, waveID{Ballot: ballot, Number: 1}, []encodedAnswer{{Node: peerID.Node, Body: relayed}}, true},
+		messaging.KindDomainRequest:             domainRequest{Site: "b"},
+		messaging.KindLivenessRequest:           map[int]any{1: 1},
+		messaging.KindLivenessAnswer:            map[int]any{1: 1, 2: host},
+		messaging.KindRelease:                   release{1, 0},
 	} {
 		f.Add(uint8(kind), codec.Encode(body))
 	}

@@ -72,7 +72,11 @@ func (n *notifier) buildNotice() *notice {
 	maps.DeleteFunc(n.declarations, func(_ hostid.ID, expiry time.Duration) bool { return expiry <= now })
 	evidence := slices.Concat(slices.SortedFunc(maps.Keys(n.declarations), hostid.ID.Compare), n.identity.Abandoned, n.identity.Inherited)
 	needsRound := newest.IsGapVoter(n.self.Node) || ((n.identity.isLeaving || n.identity.hasLeft()) && n.identity.mayBeVoter(newest))
-	needsRound = needsRound || n.identity.needsDrainRound(newest)
+	var proxied []hostid.Node
+	for _, delegated := range n.identity.listProxiedVotes(n.id) {
+		proxied = append(proxied, delegated.Voter)
+	}
+	needsRound = needsRound || n.identity.needsDrainRound(newest) || len(proxied) > 0
 	var abandoned []hostid.ID
 	if own.Domain == n.id && n.identity.hasLeft() {
 		evidence, abandoned = append(evidence, own), slices.Concat(n.identity.Abandoned, n.identity.Inherited)
@@ -82,7 +86,7 @@ func (n *notifier) buildNotice() *notice {
 	if isEmpty := !needsRound && len(evidence) == 0; isEmpty || n.replica.IsClosed(n.id) {
 		return nil
 	}
-	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, Abandoned: abandoned}
+	return &notice{Header: createHeader(newest), NeedsRound: needsRound, Evidence: evidence, Abandoned: abandoned, ProxiedVoters: proxied}
 }
 
 func (n *notifier) sendNotice() {
@@ -140,7 +144,7 @@ func (n *notifier) requestRound() {
 func (n *notifier) relayNotice(from hostid.Node, message notice) {
 	newest := n.getNewestEpoch()
 	message.NeedsRelay, message.Origin = false, from
-	if len(message.Evidence)+len(message.HookAnswers) > 0 || message.HasRebooted || newest.IsGapVoter(from) {
+	if len(message.Evidence)+len(message.HookAnswers)+len(message.ProxiedVoters) > 0 || message.HasRebooted || newest.IsGapVoter(from) {
 		n.sendToOtherVoters(messaging.KindNotice, message)
 	} else if !n.scheduler.isRequested || n.scheduler.pollCount > 0 {
 		earlier := slices.DeleteFunc(newest.Voters[:newest.Voters.Index(n.self.Node)].ListNodes(), n.health.IsSuspected)
@@ -171,6 +175,7 @@ func (n *notifier) handleNotice(from hostid.Node, message *notice) error {
 	if n.getNewestEpoch().IsGapVoter(from) {
 		n.scheduler.gapVoter = from
 	}
+	n.scheduler.recordProxy(from, message.ProxiedVoters)
 	if message.NeedsRound {
 		n.scheduler.requestRound()
 	}

@@ -57,10 +57,10 @@ func (r *round) recordAcceptance(from hostid.Node, message *acceptance) bool {
 	return r.spareVoter.recordVoter(r.polled, from, message.BootToken) && hasMajority
 }
 
-// isNeededForGap reports whether an expired write may be the only copy of a completed one.
+// isNeededForGap reports whether an expired write of a gap's silent voter may be the only copy of a completed one.
 // An export that no round could still decide is not.
-func (v *voter) isNeededForGap(held storedWrite) bool {
-	newest, exports := v.getNewestEpoch(), held.Write.Exports
-	return newest.HasGapAt(held.Header.Epoch) && newest.IsGapVoter(v.self.Node) &&
-		(len(exports) == 0 || (!newest.IsRetired(exports[0].Author) && exports.Validate(v.replica.Plan().Size()) == nil))
+func (d domainScope) isNeededForGap(held storedWrite) bool {
+	newest, exports := d.getNewestEpoch(), held.Write.Exports
+	return newest.HasGapAt(held.Header.Epoch) &&
+		(len(exports) == 0 || (!newest.IsRetired(exports[0].Author) && exports.Validate(d.replica.Plan().Size()) == nil))
 }

@@ -54,12 +54,6 @@ func TestHostVotesAgainAfterACrashDuringItsLeave(t *testing.T) {
 	require.Len(t, getEpoch(leaver).Voters, 5)
 }
 
-func TestBorrowedVoterLeavesWhileTheBorrowingSiteIsCutOff(t *testing.T) {
-	cluster, leaver := createBorrowedVoter(t)
-	cluster.IsolateSite("b")
-	knownbug.ExpectFailure(t, "N102", leaver.Leave().Wait().Err, "the host has not left: no quorum")
-}
-
 func TestLeaveThatCannotBeUndoneIsNoFailure(t *testing.T) {
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 4)
 	leaver := sites[0][3]

@@ -112,7 +112,7 @@ func (c *coordinator) startRound() {
 	}
 	if c.replica.Supports(replica.FeatureUnicastRounds) {
 		r.waveNumber = 1
-		c.health.SendAttempt(listPolledVoters(polled), false, messaging.KindPoll, r.createDirectPoll())
+		c.sendToVoters(listPolledVoters(polled), false, messaging.KindPoll, r.createDirectPoll())
 	} else {
 		c.network.Broadcast(messaging.Fleet, messaging.KindPoll, poll{Header: createHeader(polled), Ballot: ballot})
 	}
@@ -234,7 +234,7 @@ func (r *round) createDirectPoll() poll {
 
 func (r *round) repeatRequest(targets []hostid.Node, kind messaging.Kind, body any) {
 	r.isRepeated = true
-	r.coordinator.health.SendAttempt(targets, true, kind, body)
+	r.coordinator.sendToVoters(targets, true, kind, body)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 
@@ -277,7 +277,7 @@ func (r *round) sendProposal() {
 	r.completesTakeover = r.coordinator.scheduler.releases.isTakeoverComplete(r.polled)
 	r.proposal, r.isRepeated = &proposal{createHeader(r.polled), r.proposer.Ballot(), value}, false
 	silent := func(node hostid.Node) bool { return !r.answered[node] }
-	r.coordinator.health.SendAttempt(slices.DeleteFunc(r.polled.Voters.ListNodes(), silent), false, messaging.KindProposal, r.proposal)
+	r.coordinator.sendToVoters(slices.DeleteFunc(r.polled.Voters.ListNodes(), silent), false, messaging.KindProposal, r.proposal)
 	r.timeout.Reschedule(r.computeTimeout())
 }
 

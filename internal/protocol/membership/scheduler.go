@@ -72,6 +72,8 @@ type scheduler struct {
 	slowHosts paxos.NodeSet
 	// lateWriters holds the hosts whose re-admission has arrived after its epoch's end, with the time until which a poll awaits them.
 	lateWriters map[hostid.Node]time.Duration
+	// proxies maps each voter that has left without a round to the host that votes in its name.
+	proxies map[hostid.Node]hostid.Node
 	// releasedCount is the closure count of the last release that this process has received.
 	releasedCount uint32
 	epochState
@@ -111,7 +113,7 @@ func (s *scheduler) findRoundReason() roundReason {
 	newest, now := s.getNewestEpoch(), s.environment.Now()
 	// A voter that has left looks lost, but answers until a round has replaced it.
 	isObsolete := s.pollCount >= obsoletePollCount && newest.IsObsolete(s.replica.Epochs(), s.replica.Ring(), s.self.Node)
-	if !s.isVoter() || s.freezer.isFrozen(newest) || isObsolete {
+	if !s.isVoter() || s.freezer.isFrozen(newest) || isObsolete || s.voter.identity.hasEndedVote(s.id) {
 		return ""
 	}
 	maps.DeleteFunc(s.evidence, func(_ hostid.ID, held heldEvidence) bool { return held.expiry <= now })
@@ -287,6 +289,7 @@ func (s *scheduler) resetScheduler(delta *epoch.Delta) {
 	previous.task.Cancel()
 	maps.DeleteFunc(previous.evidence, func(id hostid.ID, _ heldEvidence) bool { return !canHoldEvidence(newest, id) })
 	maps.DeleteFunc(s.slowHosts, func(node hostid.Node, _ bool) bool { return len(newest.ListNodeMembers(node)) == 0 })
+	maps.DeleteFunc(s.proxies, func(voter, _ hostid.Node) bool { return !newest.IsRecentVoter(voter) && !newest.IsGapVoter(voter) })
 	interval := min(joinIntervalPerMember*time.Duration(len(newest.Members)), maxJoinInterval)
 	s.epochState = epochState{hasOnlyJoins: delta.HasOnlyJoins(), nextJoinRoundAt: s.environment.Now() + interval}
 	s.nextRequestedRoundAt = s.environment.Now() + min(requestIntervalPerMember*time.Duration(len(newest.Members)), maxRequestInterval)

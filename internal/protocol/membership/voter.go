@@ -72,11 +72,15 @@ func (v *voter) storeWrite(stored storedWrite) bool {
 // pruneWrites drops the writes that no answer needs to report: those that are
 // too old, and those that the replica, which accompanies a voter's answer, includes.
 func (v *voter) pruneWrites() {
-	newest := v.getNewestEpoch()
-	v.unprunedCount = 0
-	v.writes = slices.DeleteFunc(v.writes, func(held storedWrite) bool {
+	v.writes, v.unprunedCount = v.deleteUnneededWrites(v.writes, v.self.Node), 0
+}
+
+func (d domainScope) deleteUnneededWrites(writes []storedWrite, voter hostid.Node) []storedWrite {
+	newest := d.getNewestEpoch()
+	return slices.DeleteFunc(writes, func(held storedWrite) bool {
 		isRecorded := held.Write.Admission == nil || newest.HasRecorded(held.getAdmission())
-		return (!isReportable(held, newest) && !v.isNeededForGap(held)) || (isRecorded && includesRecords(v.replica.Ring(), held.Write.Exports))
+		isExpired := !isReportable(held, newest) && (!newest.IsGapVoter(voter) || !d.isNeededForGap(held))
+		return isExpired || (isRecorded && includesRecords(d.replica.Ring(), held.Write.Exports))
 	})
 }
 
@@ -113,7 +117,7 @@ func (v *voter) handleProposal(from hostid.Node, message *proposal) error {
 	}
 	v.countEvent("proposal_received")
 	result := v.updateVote(func(acceptor *paxos.Acceptor) { acceptor.Accept(message.Ballot, message.Value) })
-	reply := acceptance{message.Header, message.Ballot, result.Promised, v.identity.BootToken}
+	reply := acceptance{message.Header, message.Ballot, result.Promised, v.identity.BootToken, 0}
 	// The sync also covers the proposal's checkpoint, which arrived before it.
 	v.replies.sendAfterSync(func() { v.network.Send(from, messaging.KindAcceptance, reply) })
 	v.scheduler.recordBallot(message.Ballot)

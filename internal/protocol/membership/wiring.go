@@ -21,6 +21,7 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 		admission:   new(admitter),
 		exports:     new(exporter),
 		leaver:      new(leaver),
+		delegator:   new(delegator),
 		unreachable: new(unreachableReporter),
 		founder:     new(domainFounder),
 		freezer:     new(freezer),
@@ -40,12 +41,14 @@ func New(environment *env.Environment, network messaging.Network, state *replica
 	*m.staleness = staleDetector{process: p, identity: m.identity, exports: m.exports}
 	*m.admission = admitter{process: p, identity: m.identity, domains: m.domains}
 	*m.exports = exporter{process: p, identity: m.identity, domains: m.domains, waitList: m.waitList}
-	*m.leaver = leaver{process: p, identity: m.identity, member: m, domains: m.domains, freezer: m.freezer, exports: m.exports, waitList: m.waitList}
+	*m.leaver = leaver{process: p, identity: m.identity, member: m, domains: m.domains, freezer: m.freezer, exports: m.exports, waitList: m.waitList, delegator: m.delegator}
+	*m.delegator = delegator{process: p, identity: m.identity, domains: m.domains, waitList: m.waitList, acknowledged: map[delegationKey]bool{}}
+	m.delegator.retry = m.newRetry(noticeRetryDelay, m.delegator.sendDelegations)
 	*m.unreachable = unreachableReporter{process: p, domains: m.domains}
 	*m.founder = domainFounder{process: p, identity: m.identity, freezer: m.freezer}
 	*m.freezer = freezer{process: p}
 	*m.waitList = waitList{process: p, domains: m.domains}
-	*m.domains = domainTable{process: p, freezer: m.freezer}
+	*m.domains = domainTable{process: p, freezer: m.freezer, identity: m.identity}
 	*m.machineIDs = machineIDIndex{process: p, archiver: m.createArchiver()}
 	m.domains.byID, m.domains.createDomain = make(map[hostid.Domain]*domain), m.createDomain
 	m.releases = &releaser{process: p, domains: m.domains}
@@ -96,6 +99,7 @@ func (m *Membership) createDomain(id hostid.Domain) *domain {
 	d.scheduler.task = m.newTask(d.scheduler.startRoundIfNeeded)
 	d.scheduler.releases = m.releases
 	d.scheduler.hookAnswers = make(map[epoch.HookAnswer]time.Duration)
+	d.scheduler.proxies = make(map[hostid.Node]hostid.Node)
 	d.scheduler.slowHosts = paxos.NodeSet{}
 	d.scheduler.lateWriters = make(map[hostid.Node]time.Duration)
 	d.scheduler.evidence = make(map[hostid.ID]heldEvidence)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ringlet/internal/api"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -21,6 +22,7 @@ var drainActions = []action{
 	{"schedule.drain", 3, func(r *run) { r.drawHost().RequestDrain(api.DrainRequest{}) }},
 	{"schedule.cancel_drain", 2, func(r *run) { r.drawHost().RequestDrain(api.DrainRequest{Cancels: true}) }},
 	{"schedule.terminate_drained", 1, func(r *run) { r.terminateDrainedHosts(r.drawDuration(time.Second, drainTimeout/3)) }},
+	{"schedule.leave_during_split", 2, (*run).leaveAsBorrowedVoter},
 }
 
 // drawDrainActions has its own generator, so that the other schedules do not depend on it.
@@ -45,6 +47,32 @@ func (r *run) terminateDrainedHosts(timeout time.Duration) (hosts []*simulator.H
 		r.destroyHost(host)
 	})
 	return hosts
+}
+
+// leaveAsBorrowedVoter cuts off a site of two hosts, often during a round, and makes its borrowed voter leave. One of the two may then fail.
+func (r *run) leaveAsBorrowedVoter() {
+	r.survivor.RaiseVersion()
+	r.RunFor(time.Second)
+	for _, member := range r.FilterHosts(func(host *simulator.Host) bool { return host.IsServing() && !host.ID().IsZero() }) {
+		newest := member.Node.Replica.Epoch(member.ID().Domain)
+		borrowed := slices.DeleteFunc(slices.Clone(newest.Voters), func(voter hostid.ID) bool { return voter.Domain == newest.Domain })
+		if len(borrowed) != 1 || !r.isRemovable(r.FindHost(borrowed[0].Node)) {
+			continue
+		}
+		if r.Random.IntN(2) == 0 {
+			member.RunOnLoop("request a round", func() { member.Node.Membership.RequestDomainRound(newest.Domain) })
+			r.RunFor(r.drawDuration(20*time.Millisecond, time.Second))
+		}
+		r.IsolateSite(newest.Site)
+		leaver := r.FindHost(borrowed[0].Node)
+		leaver.ReleaseAll()
+		r.RunFor(100 * time.Millisecond)
+		leave := leaver.Leave()
+		r.RunUntil(r.drawDuration(5*time.Second, time.Minute), func() bool { return !leave.IsRunning() })
+		r.focus = member
+		drawChoice(r.Random, func() {}, func() { r.destroyHost(member) }, r.rebootAll, func() { r.interruptHost((*simulator.Host).Pause, (*simulator.Host).Resume) })()
+		return
+	}
 }
 
 // requireQuorumAfterDrains terminates drained hosts of the idle cluster. No domain may lose its quorum, and each other drain must have moved its votes.
