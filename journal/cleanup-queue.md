@@ -31,7 +31,7 @@ The first scan of a daemon also covers free addresses, which earlier releases co
 
 ## Conntrack entries
 
-They moved unchanged. They stay after the release, because `podman network reload` must keep its connections ([N206](bugs/n206-network-reload.md)), and they place no hold. A request that gets such an address waits for their deletion, for at most 1 s ([N236](bugs/n236-reused-address-waits-for-conntrack.md)).
+They moved unchanged. They stay after the release, because `podman network reload` must keep its connections ([N206](bugs/n206-network-reload.md)), and their hold only makes [a transfer wait](bugs/n546-old-flow-follows-moved-address.md). A request that gets such an address waits for their deletion, for at most 1 s ([N236](bugs/n236-reused-address-waits-for-conntrack.md)).
 
 An address enters the queue once its interface and its mappings are gone, so from then on Ringlet's rules translate no new flow to it, and a listing stays valid. The queue therefore [lists its flows at once](busy-host.md#conntrack-entries), and the request only deletes them.
 

@@ -1,12 +1,12 @@
 /*
  * The hold of an address for its port mappings: internal/runtime/cleanup. One host has one address, to which a
  * port mapping of its first container leads. No other holder may get the address, here or on another host,
- * while that rule exists, and no removal may delete the rule of the next holder.
+ * while that rule or a flow that it has translated exists, and no removal may delete the rule of the next holder.
  */
 
 #include "../check.pml"
 
-mtype = { mapped_address_reused, running_container_lost_rule };
+mtype = { mapped_address_reused, running_container_lost_rule, old_flow_reaches_next_holder };
 mtype = { address_moved, address_reused };
 mtype = {
   retain_at_gate,        /* A scan holds a quarantined address whose rule remains. */
@@ -14,12 +14,13 @@ mtype = {
   retain_while_removing, /* A removal that is still running holds its address, even without a listed rule. */
   check_port_removal,    /* A removal has succeeded only if a listing shows that. */
   repair_holder_only,    /* A repair restores a recorded rule only while its container has the allocation. */
+  delete_flows_first,    /* A request and a transfer wait for the deletion of the address's flows. */
   withhold_retained      /* No request and no transfer gets a held address. */
 };
 mtype = { allocated, gated, unused, reused };
 
 mtype phase = allocated;
-bool has_rule = true, has_record = true, is_held, is_removing, is_first_scan;
+bool has_rule = true, has_record = true, has_flow = true, is_held, is_removing, is_first_scan;
 
 active proctype host() {
   /* An earlier release may have left the address free with its rule. */
@@ -33,6 +34,7 @@ active proctype host() {
   /* A DEL, a reload of the firewall, or a late DEL of a chained portmap. */
   :: d_step { has_rule -> has_rule = false }
   :: d_step { has_record -> has_record = false }
+  :: d_step { phase == unused && has_flow -> has_flow = false }
   :: d_step { has_record && (phase == allocated || !IS_ENFORCED(repair_holder_only)) -> has_rule = true }
   /* A scan. */
   :: atomic {
@@ -60,9 +62,11 @@ active proctype host() {
   /* A restart. The log keeps the quarantine, but not the hold. */
   :: d_step { phase != reused -> is_held = false; is_removing = false; is_first_scan = true }
   :: atomic {
-       phase == unused && !is_first_scan && !(is_held && IS_ENFORCED(withhold_retained)) ->
+       phase == unused && !is_first_scan && !(is_held && IS_ENFORCED(withhold_retained)) &&
+       !(has_flow && IS_ENFORCED(delete_flows_first)) ->
        phase = reused;
        WHEN(has_rule) report_violation(mapped_address_reused) END_WHEN;
+       WHEN(has_flow) report_violation(old_flow_reaches_next_holder) END_WHEN;
        if
        :: report_event(address_moved)
        :: report_event(address_reused)

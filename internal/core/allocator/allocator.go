@@ -86,6 +86,7 @@ type Allocator struct {
 	byOffset    map[block.Offset]*Allocation
 	holds       *hold.Table
 	quarantined *quarantine.List
+	deleteFlows FlowDeleter
 	// listedHolders names the host that uses each offset of hold.ListedHolder.
 	listedHolders map[block.Offset]string
 	// requests has the offsets of hold.Requested.

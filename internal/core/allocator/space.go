@@ -40,6 +40,10 @@ func (a *Allocator) Relinquish(span block.Span) bool {
 	if transferable.Count() != span.Count() || a.quarantined.AwaitsFirstScan() {
 		return false
 	}
+	// See EndFlowHolds.
+	if a.holds.GetHeld(hold.Flows).CountInSpan(span) > 0 {
+		return false
+	}
 	a.disownSpan(span)
 	return true
 }

@@ -46,6 +46,9 @@ const (
 	// ReuseDelay is a recently released address, which ARP caches and firewalls may still associate with its
 	// former holder. It ends after the configured delay, and a grant carries the remaining time to the next owner.
 	ReuseDelay
+	// Flows is a released address whose conntrack entries would lead to its next holder. Package cleanup ends it
+	// with their deletion, for which a request waits after its allocation, and a transfer before it gives up the address.
+	Flows
 
 	// ReasonCount is the number of reasons.
 	ReasonCount
@@ -66,6 +69,7 @@ var rules = [ReasonCount]Rule{
 	Requested:    {"requested", TierPinned, NamedAlways, TransferOnDemand, Logged, 0},
 	Deferred:     {"deferred", TierDeferred, NamedAlways, TransferOnDemand, External, OnAllocation | OnDisown},
 	ReuseDelay:   {"reuse delay", TierDelayed, NamedAlways, TransferOnDemand, Restarted, OnAllocation | OnDisown},
+	Flows:        {"flows", TierReady, NamedAlways, TransferOnDemand, External, 0},
 }
 
 // Rule is one row of the table of holds.

@@ -28,7 +28,7 @@ const (
 	// shortFlowRetention replaces flowRetention while released addresses are about to be reused.
 	// It must exceed the time between the DEL and the ADD of a network reload.
 	shortFlowRetention = 2 * time.Second
-	// flowCheckInterval limits how long flows remain after their address has moved to another host.
+	// flowCheckInterval limits how long flows remain after the host has lost their address without a transfer.
 	flowCheckInterval = 100 * time.Millisecond
 	// listingPauseFactor times a dump's duration is the pause before the next listing on a host with
 	// space, whose listings thus take at most a tenth of one processor.
@@ -42,6 +42,8 @@ const (
 // running container. Finding them reads the whole table, so they are listed in the background,
 // and the request that reuses an address only deletes its list. It is safe for concurrent use.
 type staleFlows struct {
+	// local has a hold of hold.Flows on each offset of byOffset.
+	local      *allocator.Allocator
 	table      flowTable
 	logger     *slog.Logger
 	failureLog rate.Sometimes
@@ -65,17 +67,24 @@ type flowTable struct {
 type flowOwner struct {
 	id        string
 	scannedAt time.Time
-	// removed is closed when it leaves staleFlows.
+	// removed is closed when its address leaves staleFlows.
 	removed chan struct{}
 	// flows is the result of the latest dump, if isListed. Both require the mutex of staleFlows.
 	flows    []conntrack.Flow
 	isListed bool
+	// isLeaving means that a transfer of the address waits for the deletion. It requires that mutex too.
+	isLeaving bool
 }
 
 func (f *staleFlows) addOwner(offset block.Offset, id string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.setOwner(offset, &flowOwner{id: id, scannedAt: time.Now(), removed: make(chan struct{})})
+	added := &flowOwner{id: id, scannedAt: time.Now(), removed: make(chan struct{})}
+	if replaced := f.byOffset[offset]; replaced != nil {
+		// A waiter needs the deletion of the newer list.
+		added.removed, added.isLeaving = replaced.removed, replaced.isLeaving
+	}
+	f.setOwner(offset, added)
 	if f.directory != "" && os.MkdirAll(f.directory, 0o700) == nil {
 		// A full runtime directory must not keep the address gated.
 		_ = os.WriteFile(f.getPath(offset), []byte(id), 0o600)
@@ -84,6 +93,7 @@ func (f *staleFlows) addOwner(offset block.Offset, id string) {
 
 // setOwner requires the mutex. It deletes the element if owner is nil.
 func (f *staleFlows) setOwner(offset block.Offset, owner *flowOwner) {
+	f.local.SetFlowHold(offset, owner != nil)
 	f.indexMutex.Lock()
 	defer f.indexMutex.Unlock()
 	switch {
@@ -106,11 +116,9 @@ func (f *staleFlows) cancelDeletion(offset block.Offset) {
 
 // removeOwner requires the mutex. A repeated call does nothing.
 func (f *staleFlows) removeOwner(offset block.Offset, owner *flowOwner) {
-	if !wakeup.IsClosed(owner.removed) {
-		close(owner.removed)
-	}
 	if f.byOffset[offset] == owner {
 		f.setOwner(offset, nil)
+		close(owner.removed)
 		if f.directory != "" {
 			_ = os.Remove(f.getPath(offset))
 		}
@@ -160,6 +168,29 @@ func (q *Queue) AwaitFlowDeletion(allocation allocator.Allocation, deadline time
 	}
 }
 
+// deleteBeforeTransfer implements allocator.FlowDeleter.
+func (f *staleFlows) deleteBeforeTransfer(offsets *block.Set, done func()) {
+	go func() {
+		listed, removals := map[block.Offset]*flowOwner{}, []chan struct{}{}
+		f.mutex.Lock()
+		for _, offset := range offsets.ToArray() {
+			if owner := f.byOffset[offset]; owner != nil {
+				owner.isLeaving, removals = true, append(removals, owner.removed)
+				if owner.isListed {
+					listed[offset] = owner
+				}
+			}
+		}
+		f.mutex.Unlock()
+		f.deleteListedFlows(listed)
+		f.requestCheck()
+		for _, removed := range removals {
+			<-removed
+		}
+		done()
+	}()
+}
+
 // isNearlyFull reports whether released addresses are about to be reused. It requires the mutex.
 func (f *staleFlows) isNearlyFull(local *allocator.Allocator) bool {
 	return local.Counts().Ready <= len(f.byOffset)
@@ -177,7 +208,7 @@ func (f *staleFlows) selectDueOwners(local *allocator.Allocator) map[block.Offse
 	for offset, owner := range f.byOffset {
 		if holder, isHeld := local.LookupOffset(offset); isHeld && holder.ID == owner.id {
 			f.removeOwner(offset, owner)
-		} else if isHeld || now.After(owner.scannedAt.Truncate(retention).Add(2*retention)) || !ownsOffset(local, offset) {
+		} else if isHeld || owner.isLeaving || now.After(owner.scannedAt.Truncate(retention).Add(2*retention)) || !ownsOffset(local, offset) {
 			due[offset] = owner
 		}
 	}
@@ -224,8 +255,8 @@ func (f *staleFlows) listFlows(plan *block.Plan) {
 func (f *staleFlows) deleteListedFlows(owners map[block.Offset]*flowOwner) {
 	var flows []conntrack.Flow
 	f.mutex.Lock()
-	for _, owner := range owners {
-		if !wakeup.IsClosed(owner.removed) {
+	for offset, owner := range owners {
+		if f.byOffset[offset] == owner {
 			flows = append(flows, owner.flows...)
 		}
 	}
@@ -294,7 +325,7 @@ func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocato
 			f.listFlows(local.Plan())
 			pauseEnd = time.Now().Add(listingPauseFactor * time.Since(startTime))
 			f.deleteListedFlows(due)
-			// A request may have taken an address during the dump.
+			// A request or a transfer may have taken an address during the dump.
 			f.deleteListedFlows(f.selectReusedOwners(local))
 		}
 		nextCheck = nil
@@ -304,14 +335,14 @@ func (f *staleFlows) runDeletions(ctx context.Context, local *allocator.Allocato
 	}
 }
 
-// selectReusedOwners returns the listed owners whose address another ID has.
+// selectReusedOwners returns the listed owners whose address another ID has, or another host awaits.
 func (f *staleFlows) selectReusedOwners(local *allocator.Allocator) map[block.Offset]*flowOwner {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	reused := map[block.Offset]*flowOwner{}
 	for offset, owner := range f.byOffset {
 		holder, isHeld := local.LookupOffset(offset)
-		if isHeld && holder.ID != owner.id && owner.isListed {
+		if owner.isListed && ((isHeld && holder.ID != owner.id) || (!isHeld && owner.isLeaving)) {
 			reused[offset] = owner
 		}
 	}

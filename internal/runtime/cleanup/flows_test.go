@@ -34,6 +34,8 @@ func newFlowFixture(t *testing.T, freeCount block.Offset) (*Queue, *allocator.Al
 	local.SetMode(allocator.Open)
 	local.Adopt(block.NewSpan(2, 2+freeCount))
 	queue := &Queue{local: local, config: Config{OwnsNetworkNamespace: true}}
+	queue.flows.local = local
+	local.SetFlowDeleter(queue.flows.deleteBeforeTransfer)
 	queue.flows.addOwner(2, "old")
 	return queue, local
 }

@@ -2,7 +2,7 @@
 //
 // Each released address takes two steps. The scan that would end its quarantine first removes its port
 // mappings, and holds it while one remains. Its conntrack entries follow before another
-// ID uses it. The log makes the first step survive a restart, and a file for each address the second.
+// ID or host gets it. The log makes the first step survive a restart, and a file for each address the second.
 // See journal/cleanup-queue.md.
 package cleanup
 
@@ -47,7 +47,8 @@ func Open(ctx context.Context, local *allocator.Allocator, config Config) *Queue
 	queue := &Queue{config: config, local: local}
 	queue.mappings.lifetime, queue.mappings.logger = ctx, config.Logger
 	queue.ports.wakeups = make(chan struct{}, 1)
-	queue.flows.table = flowTable{conntrack.ListFlows, conntrack.DeleteListedFlows}
+	queue.flows.local, queue.flows.table = local, flowTable{conntrack.ListFlows, conntrack.DeleteListedFlows}
+	local.SetFlowDeleter(queue.flows.deleteBeforeTransfer)
 	queue.flows.logger, queue.flows.failureLog.Interval = config.Logger, time.Hour
 	queue.flows.loadOwners(filepath.Join(config.RuntimeDirectory, "stale-flows"))
 	queue.holders.loadOffsets(filepath.Join(config.RuntimeDirectory, "reserved-holders"))

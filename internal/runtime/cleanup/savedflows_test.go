@@ -15,7 +15,7 @@ func TestFlowOwnersOutlastACrashUntilTheirRemoval(t *testing.T) {
 	const movedOffset, otherPlanOffset block.Offset = 200, 5000
 	_, local := newFlowFixture(t, 10)
 	directory := t.TempDir()
-	var crashed, restarted staleFlows
+	crashed, restarted := staleFlows{local: local}, staleFlows{local: local}
 	crashed.loadOwners(directory)
 	reused, err := local.Allocate(allocator.Request{ID: "new"})
 	require.NoError(t, err)

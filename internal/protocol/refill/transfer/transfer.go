@@ -136,10 +136,13 @@ func (s *Sender) CopyTransferable(view allocator.PoolView) allocator.Space {
 	return space
 }
 
-// WriteGrants transfers those of offsets that are still free. It calls done once for a
-// grant, before it returns, and once for each quorum write of an export. Only the
-// last grant can be empty.
+// WriteGrants transfers those of offsets that are still free. It calls done once for a grant, before it returns
+// unless flows must be deleted first, and once for each quorum write of an export. Only the last grant can be empty.
 func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
+	s.host.Allocator.EndFlowHolds(offsets, func() { s.startTransfer(offsets, recipient, done) })
+}
+
+func (s *Sender) startTransfer(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
 	switch {
 	case !s.CanGiveTo(recipient):
 		done(Grant{}, true)
@@ -153,16 +156,19 @@ func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, 
 // SendGrants is WriteGrants with each grant sent to recipient in a message of its own. An export
 // does not wait poolDelay, which alone would make the start of a claim late.
 func (s *Sender) SendGrants(offsets *block.Set, recipient ownership.Recipient) {
-	s.WriteGrants(offsets, recipient, func(grant Grant, _ bool) {
+	sendGrant := func(grant Grant, _ bool) {
 		if !grant.IsEmpty() {
 			// Gossip delivers any records beyond the limit.
 			grant.Records = grant.Records[:min(len(grant.Records), ring.BatchSize)]
 			s.host.Network.Send(recipient.ID.Node, messaging.KindGrant, grant)
 		}
-	})
-	if len(s.exports.queued) > 0 {
-		s.exports.task.ScheduleWithin(0)
 	}
+	s.host.Allocator.EndFlowHolds(offsets, func() {
+		s.startTransfer(offsets, recipient, sendGrant)
+		if len(s.exports.queued) > 0 {
+			s.exports.task.ScheduleWithin(0)
+		}
+	})
 }
 
 // AdoptGrant adopts a grant that another host has written.

@@ -10,6 +10,8 @@ var portMutations = []Mutation{
 		Edit{"runtime/cleanup/mappings.go", "q.local.Counts().IsUnscanned", "false"}),
 	removeTestedRule("transfer-ignores-retention", Test{"internal/protocol/refill", "TestLeaveNamesThePublishedPorts"},
 		Edit{"core/hold/rules.go", `"cleanup", TierNever, NamedNever, TransferNever`, `"cleanup", TierReady, NamedAlways, TransferOnDemand`}),
+	removeTestedRule("transfer-ignores-flows", Test{"internal/runtime/cleanup", "TestAddressLeavesTheHostOnlyAfterItsFlows"},
+		Edit{"core/allocator/space.go", "GetHeld(hold.Flows).CountInSpan(span) > 0", "GetHeld(hold.Flows).CountInSpan(span) < 0"}),
 	removeTestedRule("mapped-address-leaves-quarantine", Test{"internal/core/allocator", "TestCleanupHold"},
 		Edit{"core/quarantine/scan.go", " && !awaitsCleanup", " && (!awaitsCleanup || true)"}),
 	removeTestedRule("delete-trusts-portmap", Test{"test/containers", "TestAddressStaysOnItsHostWhileIPTablesFails"},
