@@ -63,13 +63,13 @@ func matchMeta(key, operator uint32, value []byte) expressions {
 	return compareLoaded(load, operator, value)
 }
 
-func loadHeader(base, offset, length uint32) expressions {
-	return newExpression("payload", nil, field{unix.NFTA_PAYLOAD_DREG, unix.NFT_REG_1}, field{unix.NFTA_PAYLOAD_BASE, base},
+func loadHeader(register, base, offset, length uint32) expressions {
+	return newExpression("payload", nil, field{unix.NFTA_PAYLOAD_DREG, register}, field{unix.NFTA_PAYLOAD_BASE, base},
 		field{unix.NFTA_PAYLOAD_OFFSET, offset}, field{unix.NFTA_PAYLOAD_LEN, length})
 }
 
 func matchHeader(base, offset, operator uint32, value []byte) expressions {
-	return compareLoaded(loadHeader(base, offset, uint32(len(value))), operator, value)
+	return compareLoaded(loadHeader(unix.NFT_REG_1, base, offset, uint32(len(value))), operator, value)
 }
 
 func getAddressOffsets(family uint8) (source, destination uint32) {
@@ -93,15 +93,25 @@ func matchDestination(family uint8, operator uint32, prefix []byte) expressions 
 // matchDestinationOutsideSet matches a destination that is no element of the set called name.
 func matchDestinationOutsideSet(family uint8, name string) expressions {
 	sourceOffset, offset := getAddressOffsets(family)
-	return append(loadHeader(unix.NFT_PAYLOAD_NETWORK_HEADER, offset, offset-sourceOffset),
+	return append(loadHeader(unix.NFT_REG_1, unix.NFT_PAYLOAD_NETWORK_HEADER, offset, offset-sourceOffset),
 		newExpression("lookup", rtnetlink.Attributes{}.AddString(unix.NFTA_LOOKUP_SET, name),
 			field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_1}, field{unix.NFTA_LOOKUP_FLAGS, unix.NFT_LOOKUP_F_INV})...)
 }
 
-func matchPort(protocol uint8, port uint16) expressions {
-	const portOffset = 2
-	return slices.Concat(matchMeta(unix.NFT_META_L4PROTO, unix.NFT_CMP_EQ, []byte{protocol}),
-		matchHeader(unix.NFT_PAYLOAD_TRANSPORT_HEADER, portOffset, unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, port)))
+// portOffset is that of the destination port, in TCP, UDP and SCTP.
+const portOffset = 2
+
+func encodePort(port uint16) []byte { return binary.BigEndian.AppendUint16(nil, port) }
+
+func matchPort(port uint16) expressions {
+	return matchHeader(unix.NFT_PAYLOAD_TRANSPORT_HEADER, portOffset, unix.NFT_CMP_EQ, encodePort(port))
+}
+
+// lookUpPort loads the value for the destination port into the second register, or ends the rule. The batch adds the map with id.
+func lookUpPort(name string, id uint32) expressions {
+	return append(loadHeader(unix.NFT_REG_2, unix.NFT_PAYLOAD_TRANSPORT_HEADER, portOffset, portBytes),
+		newExpression("lookup", rtnetlink.Attributes{}.AddString(unix.NFTA_LOOKUP_SET, name), field{unix.NFTA_LOOKUP_SET_ID, id},
+			field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_2}, field{unix.NFTA_LOOKUP_DREG, unix.NFT_REG_2})...)
 }
 
 func matchLocalDestination() expressions {
@@ -124,11 +134,11 @@ func loadValue(register uint32, value []byte) expressions {
 	return newExpression("immediate", encodeValue(unix.NFTA_IMMEDIATE_DATA, value), field{unix.NFTA_IMMEDIATE_DREG, register})
 }
 
-func translateDestination(destination netip.AddrPort) expressions {
-	return slices.Concat(loadValue(unix.NFT_REG_1, destination.Addr().AsSlice()),
-		loadValue(unix.NFT_REG_2, binary.BigEndian.AppendUint16(nil, destination.Port())),
+// translateDestination takes the port that loadPort leaves in the second register.
+func translateDestination(address netip.Addr, loadPort expressions) expressions {
+	return slices.Concat(loadValue(unix.NFT_REG_1, address.AsSlice()), loadPort,
 		newExpression("nat", nil, field{unix.NFTA_NAT_TYPE, unix.NFT_NAT_DNAT},
-			field{unix.NFTA_NAT_FAMILY, uint32(getFamily(destination.Addr()))},
+			field{unix.NFTA_NAT_FAMILY, uint32(getFamily(address))},
 			field{unix.NFTA_NAT_REG_ADDR_MIN, unix.NFT_REG_1}, field{unix.NFTA_NAT_REG_PROTO_MIN, unix.NFT_REG_2}))
 }
 
@@ -147,26 +157,27 @@ func applyVerdict(code int32, arguments rtnetlink.Attributes) expressions {
 		field{unix.NFTA_IMMEDIATE_DREG, unix.NFT_REG_VERDICT})
 }
 
-// decodeAction returns the address to which body translates a destination, and the chain to which it jumps, if any.
-func decodeAction(family uint8, body expressions) (destination netip.Addr, targetChain string) {
+// decodeAction sets destination, targetChain and mapName from body.
+func (r *rule) decodeAction(body expressions) {
 	var loaded netip.Addr
 	for expression := range body.Values() {
 		switch data := expression.Find(unix.NFTA_EXPR_DATA); findString(expression, unix.NFTA_EXPR_NAME) {
 		case "immediate":
 			constant := data.Find(unix.NFTA_IMMEDIATE_DATA)
-			targetChain = findString(constant.Find(unix.NFTA_DATA_VERDICT), unix.NFTA_VERDICT_CHAIN)
+			r.targetChain = findString(constant.Find(unix.NFTA_DATA_VERDICT), unix.NFTA_VERDICT_CHAIN)
 			if address := constant.FindAddress(unix.NFTA_DATA_VALUE); address.IsValid() {
 				loaded = address
 			}
+		case "lookup":
+			r.mapName = findString(data, unix.NFTA_LOOKUP_SET)
 		case "nat":
 			if findInteger(data, unix.NFTA_NAT_TYPE) == unix.NFT_NAT_DNAT {
-				destination = loaded
+				r.destination = loaded
 			}
 		case "target":
 			if findString(data, unix.NFTA_TARGET_NAME) == "DNAT" {
-				destination = decodeDNATTarget(family, findInteger(data, unix.NFTA_TARGET_REV), data.Find(unix.NFTA_TARGET_INFO))
+				r.destination = decodeDNATTarget(r.family, findInteger(data, unix.NFTA_TARGET_REV), data.Find(unix.NFTA_TARGET_INFO))
 			}
 		}
 	}
-	return destination, targetChain
 }

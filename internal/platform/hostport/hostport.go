@@ -5,7 +5,6 @@
 package hostport
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -58,51 +57,74 @@ type Owner struct {
 	HostInterface string
 }
 
-// SetMappings atomically replaces the owner's mappings. They take precedence over the earlier ones of other owners.
-// The caller must pass udpEndpoints to DeleteStaleUDPFlows.
-func (o Owner) SetMappings(mappings []Mapping) (udpEndpoints []netip.AddrPort, _ error) {
-	// A first ADD need not list the rules.
+// Change describes one SetMappings. It has at least the UDP mappings from before and after the call.
+type Change struct{ removed, added []Mapping }
+
+// SetMappings atomically replaces the owner's mappings, which lead to one address in each family. They take precedence
+// over the earlier ones of other owners. The caller must make the UDP flows follow the returned Change.
+func (o Owner) SetMappings(mappings []Mapping) (Change, error) {
+	// A first ADD need not look for rules in the shared chains.
 	mayHaveRules := o.HasRecord() || len(mappings) == 0
-	changed := slices.Concat(o.readRecord().mappings, mappings)
+	recorded, saved := o.readRecord().parseMappings(), newRecord(o, mappings)
 	// The record goes first, so that Repair does not restore the rules that this call deletes.
 	if err := o.removeRecord(); err != nil {
-		return nil, err
+		return Change{}, err
 	}
+	added := buildRules(o.HostInterface, mappings, saved.computeChecksum())
+	var removed []Mapping
 	err := runTransaction(func(change *transaction) error {
-		if mayHaveRules {
-			listed, err := change.listOwnRules()
+		if mayHaveRules || change.hasOwnerChain(o.HostInterface) {
+			obsolete, err := change.findOwnerRules(o.HostInterface)
+			if err == nil {
+				removed, err = change.listMappings(obsolete, "udp")
+			}
 			if err != nil {
 				return err
 			}
-			obsolete := selectGroup(listed, o.HostInterface)
-			changed = append(changed, listMappings(obsolete)...)
-			change.deleteRules(obsolete)
+			change.deleteOwnerRules(o.HostInterface, obsolete)
 		}
-		added := buildRules(o.HostInterface, mappings)
 		for _, family := range listFamilies(added) {
 			change.ensureBaseChains(family)
 		}
-		change.insertRules(added)
+		change.addOwnerRules(added, true)
 		return nil
 	})
 	if err != nil {
-		return nil, fmt.Errorf("change the port mappings in the nftables table %s: %w", tableName, err)
+		return Change{}, fmt.Errorf("change the port mappings in the nftables table %s: %w", tableName, err)
 	}
 	// A full runtime directory must not fail a start. Only Repair needs the record.
-	_ = o.writeRecord(mappings)
-	return selectUDPEndpoints(changed), nil
+	_ = saved.replaceFile()
+	return Change{append(recorded, removed...), mappings}, nil
 }
 
 // CheckMappings fails unless the kernel has the rules of mappings.
 func (o Owner) CheckMappings(mappings []Mapping) error {
 	return runTransaction(func(query *transaction) error {
-		listed, err := query.listOwnRules()
+		listed, err := query.findOwnerRules(o.HostInterface)
 		if err != nil {
 			return err
 		}
-		expected := buildRules(o.HostInterface, mappings)
-		if missing := subtractRules(expected, listed); len(missing) > 0 {
-			return fmt.Errorf("the nftables table %s lacks the rule %q", tableName, missing[0].comment)
+		installed, err := query.listMappings(listed, "")
+		if err != nil {
+			return err
+		}
+		isInstalled := make(map[Mapping]bool, len(installed))
+		for _, mapping := range installed {
+			isInstalled[mapping] = true
+		}
+		for _, mapping := range normalizeMappings(mappings) {
+			if !isInstalled[mapping] {
+				return fmt.Errorf("the nftables table %s lacks the mapping %q", tableName, mapping)
+			}
+		}
+		expected := buildRules(o.HostInterface, mappings, 0)
+		for _, required := range expected {
+			isEqual := func(present rule) bool {
+				return present.family == required.family && present.comment == required.comment
+			}
+			if required.chain == masqueradeChain && !slices.ContainsFunc(listed, isEqual) {
+				return fmt.Errorf("the nftables table %s lacks the rule %q", tableName, required.comment)
+			}
 		}
 		for _, family := range listFamilies(expected) {
 			if !query.hasChains(family, buildNATChains(family)) {
@@ -111,84 +133,4 @@ func (o Owner) CheckMappings(mappings []Mapping) error {
 		}
 		return nil
 	})
-}
-
-// Repair removes the mappings of each owner whose interface is gone or down. It restores the recorded
-// rules that a reload of the firewall has deleted, if isHolder confirms each address of the record.
-// On the same condition, it recovers a missing record from its rules.
-func Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
-	isForeign := func(saved record) bool {
-		return slices.ContainsFunc(saved.mappings, func(mapping Mapping) bool {
-			return !isHolder(saved.owner.HostInterface, mapping.Container.Addr())
-		})
-	}
-	var changed []Mapping
-	err := runTransaction(func(change *transaction) error {
-		// The rules are read before the records, because SetMappings removes them in the opposite order.
-		listed, err := change.listOwnRules()
-		if err != nil {
-			return err
-		}
-		records := listRecords(runtimeDirectory)
-		unrecorded := slices.DeleteFunc(buildMissingRecords(runtimeDirectory, listed, records), isForeign)
-		// This pass does not move their rules: those of an ADD that has yet to write its record are the newest.
-		if len(unrecorded) > 0 {
-			if err := change.recoverRecords(unrecorded); err != nil {
-				return err
-			}
-		}
-		var expected []rule
-		isRecorded := map[string]bool{}
-		for _, saved := range records {
-			owner, mappings := saved.owner, saved.mappings
-			if IsInterfaceGone(owner.HostInterface) {
-				err = errors.Join(err, owner.removeRecord())
-			} else if !isForeign(saved) {
-				expected = append(expected, buildRules(owner.HostInterface, mappings)...)
-				isRecorded[owner.HostInterface] = len(mappings) > 0
-			}
-		}
-		abandoned, missing := selectAbandoned(listed), subtractRules(expected, listed)
-		changed = listMappings(slices.Concat(abandoned, missing))
-		change.deleteRules(abandoned)
-		for _, family := range listFamilies(expected) {
-			change.ensureBaseChains(family)
-		}
-		if len(missing) > 0 {
-			// Only a rewrite of all recorded rules restores their precedence. They follow those of an ADD since the listing.
-			change.deleteRules(slices.DeleteFunc(listed, func(present rule) bool { return !isRecorded[present.group] }))
-			change.appendRules(expected)
-		}
-		return err
-	})
-	if err == nil {
-		DeleteStaleUDPFlows(selectUDPEndpoints(changed))
-	}
-	return err
-}
-
-func selectAbandoned(rules []rule) []rule {
-	isGone := map[string]bool{}
-	return slices.DeleteFunc(slices.Clone(rules), func(listed rule) bool {
-		if _, isKnown := isGone[listed.group]; !isKnown {
-			isGone[listed.group] = IsInterfaceGone(listed.group)
-		}
-		return !isGone[listed.group]
-	})
-}
-
-// IsInterfaceGone reports whether the kernel states that the interface called name does not exist, or is down.
-// Either deletes the route to its container, so a mapping would follow the route to the address's owner.
-func IsInterfaceGone(name string) bool {
-	request, err := unix.NewIfreq(name)
-	if err != nil || name == "" {
-		return false
-	}
-	descriptor, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(descriptor)
-	err = unix.IoctlIfreq(descriptor, unix.SIOCGIFFLAGS, request)
-	return errors.Is(err, unix.ENODEV) || (err == nil && request.Uint16()&unix.IFF_UP == 0)
 }

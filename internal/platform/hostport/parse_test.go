@@ -41,7 +41,7 @@ COMMIT
 func FuzzParsers(f *testing.F) {
 	f.Add([]byte("tcp 0.0.0.0:8080 10.32.0.9:80\n"))
 	f.Add([]byte("-A CNI-DN-a -j DNAT --to-destination [fd00::9]:80\n"))
-	f.Add([]byte(translateDestination(netip.MustParseAddrPort("10.32.0.9:80"))))
+	f.Add([]byte(translateDestination(netip.MustParseAddr("10.32.0.9"), lookUpPort(anonymousMapName, 1))))
 	f.Add(append(make([]byte, 88), append([]byte{112, 0, 200, 0}, make([]byte, 200)...)...))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		for _, mapping := range parseRecord(string(content)) {
@@ -51,7 +51,7 @@ func FuzzParsers(f *testing.F) {
 			require.Contains(t, parsed.group, portmapChainPrefix)
 		}
 		for _, family := range []uint8{unix.NFPROTO_IPV4, unix.NFPROTO_IPV6} {
-			decodeAction(family, content)
+			(&rule{family: family}).decodeAction(content)
 			decodeLegacyEntries(family, content)
 		}
 	})

@@ -2,18 +2,18 @@ package hostport
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/testing/knownbug"
 )
 
 // checkCostBesidePortRange fails if another container's range of ports makes operation much more
 // expensive. It counts heap allocations, which follow the number of listed rules and do not depend on the load.
-func checkCostBesidePortRange(t *testing.T, operation func(small Owner, mappings []Mapping)) error {
+func checkCostBesidePortRange(t *testing.T, operation func(small Owner, mappings []Mapping)) {
 	const portCount, maxRatio = 2000, 3
 	netnstest.IsolateThread(t)
 	directory := t.TempDir()
@@ -25,35 +25,74 @@ func checkCostBesidePortRange(t *testing.T, operation func(small Owner, mappings
 		return testing.AllocsPerRun(1, func() { operation(small, smallMappings) })
 	}
 	baseline, actual := countAllocations(largeMappings[:1]), countAllocations(largeMappings)
-	if actual > maxRatio*baseline {
-		return fmt.Errorf("the cost grows with another container's ports: %.0f allocations beside %d ports, and %.0f beside 1", actual, portCount, baseline)
-	}
-	return nil
+	require.LessOrEqual(t, actual, maxRatio*baseline, "the cost grows with another container's ports")
 }
 
-// Every commit of another DEL (N539) or of another program (N544) during that listing restarts it.
+// Every commit of another DEL (N539) or of another program (N544) during such a listing would restart it.
 func TestDeleteDoesNotListThePortRangeOfAnotherContainer(t *testing.T) {
-	violation := checkCostBesidePortRange(t, func(small Owner, mappings []Mapping) {
+	checkCostBesidePortRange(t, func(small Owner, mappings []Mapping) {
 		setMappings(t, small, nil)
 		setMappings(t, small, mappings)
 	})
-	knownbug.ExpectFailure(t, "N539, N544", violation, "the cost grows")
 }
 
 // The gate's scan waits for ListDestinations.
 func TestListingOfDestinationsDoesNotGrowWithAPortRange(t *testing.T) {
-	violation := checkCostBesidePortRange(t, func(_ Owner, mappings []Mapping) {
+	checkCostBesidePortRange(t, func(_ Owner, mappings []Mapping) {
 		destinations, err := ListDestinations()
 		require.NoError(t, err)
 		require.Contains(t, destinations, mappings[0].Container.Addr())
 	})
-	knownbug.ExpectFailure(t, "N540", violation, "the cost grows")
 }
 
 // An idle daemon runs Repair every 2 s.
 func TestRepairWithoutDamageDoesNotGrowWithAPortRange(t *testing.T) {
-	violation := checkCostBesidePortRange(t, func(small Owner, _ []Mapping) {
+	checkCostBesidePortRange(t, func(small Owner, _ []Mapping) {
 		require.NoError(t, Repair(small.RuntimeDirectory, func(string, netip.Addr) bool { return true }))
 	})
-	knownbug.ExpectFailure(t, "N543", violation, "the cost grows")
+}
+
+func TestAddAndDeleteDoNotListTheRulesOfOtherContainers(t *testing.T) {
+	netnstest.IsolateThread(t)
+	directory := t.TempDir()
+	small, mappings := createOwner(t, directory, "small", "10.32.0.1", 8080, 9)
+	mappings = append(mappings, parseRecord("udp [::]:53 [fd00::1]:53\n")...)
+	setMappings(t, small, mappings)
+	countAllocations := func() float64 {
+		return testing.AllocsPerRun(1, func() {
+			require.NoError(t, small.CheckMappings(mappings))
+			setMappings(t, small, nil)
+			setMappings(t, small, mappings)
+		})
+	}
+	baseline := countAllocations()
+	for index := range 200 {
+		setMappings(t, Owner{directory, fmt.Sprint("other", index)}, parseRecord(fmt.Sprintf("tcp 0.0.0.0:80 10.32.1.%d:80\n", index)))
+	}
+	require.Less(t, countAllocations(), 1.2*baseline)
+}
+
+func TestEveryPortCanBeMapped(t *testing.T) {
+	netnstest.IsolateThread(t)
+	owner, mappings := createOwner(t, t.TempDir(), "large", "10.32.0.1", 1, math.MaxUint16)
+	setMappings(t, owner, mappings)
+	require.NoError(t, owner.CheckMappings(mappings))
+	setMappings(t, owner, mappings[1:])
+	require.ErrorContains(t, owner.CheckMappings(mappings), mappings[0].String())
+}
+
+func BenchmarkRepairWithoutDamage(b *testing.B) {
+	for _, portCount := range []uint16{1, maxSharedMappingCount, 20} {
+		b.Run(fmt.Sprint("500 containers with ", portCount), func(b *testing.B) {
+			netnstest.IsolateThread(b)
+			directory := b.TempDir()
+			for index := range 500 {
+				owner, mappings := createOwner(b, directory, fmt.Sprint("web", index), fmt.Sprintf("10.32.%d.%d", index/256, index%256), 8080, portCount)
+				setMappings(b, owner, mappings)
+			}
+			for b.Loop() {
+				require.NoError(b, Repair(directory, acceptHolder))
+			}
+		})
+	}
 }

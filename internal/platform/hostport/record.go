@@ -3,6 +3,7 @@ package hostport
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -25,8 +26,27 @@ const temporarySuffix = ":new"
 type record struct {
 	owner Owner
 	// uptime is the time of the call, in nanoseconds since the boot. In a recovered record it only keeps the order.
-	uptime   int64
-	mappings []Mapping
+	uptime int64
+	// lines has one complete line for each mapping.
+	lines string
+}
+
+func newRecord(owner Owner, mappings []Mapping) record {
+	var lines strings.Builder
+	for _, mapping := range mappings {
+		lines.WriteString(mapping.String() + "\n")
+	}
+	return record{owner: owner, lines: lines.String()}
+}
+
+func (r record) computeChecksum() uint32 { return crc32.ChecksumIEEE([]byte(r.lines)) }
+
+func (r record) parseMappings() []Mapping { return parseRecord(r.lines) }
+
+func readUptime() int64 {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
+	return uptime.Nano()
 }
 
 // listRecords returns the newest record first.
@@ -56,22 +76,17 @@ func (o Owner) getRecordPath() string {
 // HasRecord reports whether the latest SetMappings had mappings, unless the runtime directory was full or has been deleted.
 func (o Owner) HasRecord() bool { return unix.Access(o.getRecordPath(), unix.F_OK) == nil }
 
-// writeRecord also replaces or removes a record that Repair has recovered from the previous rules.
-func (o Owner) writeRecord(mappings []Mapping) error {
-	if len(mappings) == 0 {
-		return o.removeRecord()
+// replaceFile saves r with the current time. It also replaces or removes a record that Repair has recovered from the previous rules.
+func (r record) replaceFile() error {
+	if r.lines == "" {
+		return r.owner.removeRecord()
 	}
-	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for an unknown clock.
-	return record{o, uptime.Nano(), mappings}.writeFile()
+	r.uptime = readUptime()
+	return r.writeFile()
 }
 
 func (r record) encodeContent() []byte {
-	content := append(strconv.AppendInt(nil, r.uptime, 10), '\n')
-	for _, mapping := range r.mappings {
-		content = append(append(content, mapping.String()...), '\n')
-	}
-	return content
+	return []byte(strconv.FormatInt(r.uptime, 10) + "\n" + r.lines)
 }
 
 // writeFile replaces the file, so that no descriptor from writeUnlessPresent refers to the new record.
@@ -82,6 +97,9 @@ func (r record) writeFile() error {
 		return err
 	}
 	err := os.WriteFile(path+temporarySuffix, r.encodeContent(), 0o600)
+	if err != nil {
+		err = errors.Join(err, os.Truncate(path+temporarySuffix, 0))
+	}
 	return errors.Join(err, os.Rename(path+temporarySuffix, path))
 }
 
@@ -98,7 +116,9 @@ func (r record) writeUnlessPresent() *os.File {
 		return nil
 	}
 	if file.Truncate(0) == nil {
-		_, _ = file.WriteAt(r.encodeContent(), 0) // While the runtime directory is full, each Repair tries again.
+		if _, err := file.WriteAt(r.encodeContent(), 0); err != nil {
+			_ = file.Truncate(0) // While the runtime directory is full, each Repair tries again.
+		}
 	}
 	return file
 }
@@ -107,7 +127,7 @@ func (o Owner) readRecord() record {
 	content, _ := os.ReadFile(o.getRecordPath()) // An unreadable record has no mappings.
 	uptimeText, mappingLines, _ := strings.Cut(string(content), "\n")
 	uptime, _ := strconv.ParseInt(uptimeText, 10, 64) // After an error, the record is the oldest.
-	return record{o, uptime, parseRecord(mappingLines)}
+	return record{o, uptime, mappingLines[:strings.LastIndexByte(mappingLines, '\n')+1]}
 }
 
 // parseRecord skips a last line that a full disk or a running write has left incomplete.

@@ -12,12 +12,12 @@ import (
 // It leaves values for the owners in between that have only IPv6 rules.
 const ipv4UptimeStep = 1000
 
-// buildMissingRecords returns a record for each owner of rules whose record is absent or empty, as after the runtime
+// buildMissingRecords returns a record without mappings for each owner of rules whose record is absent or empty, as after the runtime
 // directory was deleted or full. Each uptime sorts the record among saved as its rules are sorted in the kernel.
 func buildMissingRecords(runtimeDirectory string, rules []rule, saved []record) (missing []record) {
 	uptimeByGroup := map[string]int64{}
 	for _, present := range saved {
-		if len(present.mappings) > 0 {
+		if present.lines != "" {
 			uptimeByGroup[present.owner.HostInterface] = present.uptime
 		}
 	}
@@ -32,9 +32,7 @@ func buildMissingRecords(runtimeDirectory string, rules []rule, saved []record) 
 			}
 			if _, isKnown := uptimeByGroup[listed.group]; !isKnown {
 				uptimeByGroup[listed.group] = uptime + step
-				missing = append(missing, record{
-					Owner{runtimeDirectory, listed.group}, uptime + step, listGroupMappings(rules, listed.group),
-				})
+				missing = append(missing, record{owner: Owner{runtimeDirectory, listed.group}, uptime: uptime + step})
 			}
 			uptime = uptimeByGroup[listed.group]
 		}
@@ -42,32 +40,31 @@ func buildMissingRecords(runtimeDirectory string, rules []rule, saved []record) 
 	return missing
 }
 
-// recoverRecords writes missing. A SetMappings may have replaced the rules since they were listed, so it lists
-// them again, and empties each record that differs from them. It never changes a file that SetMappings has written.
-func (t *transaction) recoverRecords(missing []record) error {
-	files := make([]*os.File, len(missing))
-	for index, recovered := range missing {
-		files[index] = recovered.writeUnlessPresent()
-	}
-	listed, err := t.listOwnRules()
-	for index, recovered := range missing {
-		if files[index] == nil {
+// recoverRecords completes and writes missing. A SetMappings may have replaced the rules since they were listed, so it
+// reads them again, and empties each record that differs from them. It never changes a file that SetMappings has written.
+func (p *repairPass) recoverRecords(missing []record) (err error) {
+	files := map[record]*os.File{}
+	for _, recovered := range missing {
+		mappings, listErr := p.listMappings(p.rulesByOwner[recovered.owner.HostInterface], "")
+		if err = errors.Join(err, listErr); len(mappings) == 0 || p.isForeign(recovered.owner, mappings) {
 			continue
 		}
-		if !slices.Equal(recovered.mappings, listGroupMappings(listed, recovered.owner.HostInterface)) {
-			err = errors.Join(err, files[index].Truncate(0))
-		}
-		_ = files[index].Close() // The file needs no durability.
-	}
-	return err
-}
-
-func listGroupMappings(rules []rule, group string) []Mapping {
-	var selected []rule
-	for _, listed := range rules {
-		if listed.group == group {
-			selected = append(selected, listed)
+		recovered.lines = newRecord(recovered.owner, mappings).lines
+		if file := recovered.writeUnlessPresent(); file != nil {
+			files[recovered] = file
 		}
 	}
-	return listMappings(selected)
+	if len(files) == 0 {
+		return err
+	}
+	listed, listErr := p.listOwnRules()
+	rulesByOwner := groupRules(listed)
+	for recovered, file := range files {
+		mappings, _ := p.listMappings(rulesByOwner[recovered.owner.HostInterface], "") // After an error, the next pass tries again.
+		if recovered.lines != newRecord(recovered.owner, mappings).lines {
+			err = errors.Join(err, file.Truncate(0))
+		}
+		_ = file.Close() // The file needs no durability.
+	}
+	return errors.Join(err, listErr)
 }

@@ -17,11 +17,20 @@ func buildListedRules(hostInterface string, destinations ...string) []rule {
 		wildcard := netip.PrefixFrom(destination.Addr(), 0).Masked().Addr()
 		mappings = append(mappings, Mapping{"tcp", netip.AddrPortFrom(wildcard, 8080), destination})
 	}
-	rules := buildRules(hostInterface, mappings)
-	for index := range rules {
-		rules[index].group = hostInterface
-	}
-	return rules
+	return buildRules(hostInterface, mappings, 0)
+}
+
+// newOfflinePass returns a pass that has listed rules, and finds the kernel's table empty.
+func newOfflinePass(rules []rule) *repairPass {
+	pass := &repairPass{transaction: &transaction{}, isHolder: acceptHolder, rulesByOwner: groupRules(rules)}
+	pass.socket.Descriptor = -1
+	return pass
+}
+
+func listDescribedMappings(t *testing.T, rules []rule) []Mapping {
+	mappings, err := newOfflinePass(nil).listMappings(rules, "")
+	require.NoError(t, err)
+	return mappings
 }
 
 func TestRecoveredRecordsKeepThePrecedenceOfBothFamilies(t *testing.T) {
@@ -30,35 +39,36 @@ func TestRecoveredRecordsKeepThePrecedenceOfBothFamilies(t *testing.T) {
 		buildListedRules("newest", "10.32.0.1:80", "[fd00::1]:80"), buildListedRules("ipv6", "[fd00::2]:80"),
 		buildListedRules("dual", "10.32.0.3:80", "[fd00::3]:80"), buildListedRules("saved", "10.32.0.4:80"),
 		buildListedRules("empty", "10.32.0.5:80"))
-	for _, saved := range []record{
-		{Owner{directory, "saved"}, 1e9, listGroupMappings(rules, "saved")}, {Owner{directory, "empty"}, 2e9, nil},
-	} {
+	formatLines := func(name string) string {
+		return newRecord(Owner{}, listDescribedMappings(t, groupRules(rules)[name])).lines
+	}
+	for _, saved := range []record{{Owner{directory, "saved"}, 1e9, formatLines("saved")}, {Owner{directory, "empty"}, 2e9, ""}} {
 		require.NoError(t, saved.writeFile())
 	}
 	for _, missing := range buildMissingRecords(directory, rules, listRecords(directory)) {
+		missing.lines = formatLines(missing.owner.HostInterface)
 		require.NoError(t, missing.writeFile())
 	}
-	var restored []rule
+	var restored []Mapping
 	for _, saved := range listRecords(directory) {
-		restored = append(restored, buildRules(saved.owner.HostInterface, saved.mappings)...)
+		restored = append(restored, saved.parseMappings()...)
 	}
-	require.Equal(t, listMappings(rules), listMappings(restored))
+	require.Equal(t, listDescribedMappings(t, rules), restored)
 }
 
 func TestRecordOfRulesThatWereDeletedAfterTheListingHasNoMappings(t *testing.T) {
 	directory := t.TempDir()
-	missing := buildMissingRecords(directory, buildListedRules("deleted", "10.32.0.1:80"), nil)
+	rules := buildListedRules("deleted", "10.32.0.1:80")
+	missing := buildMissingRecords(directory, rules, nil)
 	require.Len(t, missing, 1)
-	withoutRules := transaction{}
-	withoutRules.socket.Descriptor = -1
-	require.NoError(t, withoutRules.recoverRecords(missing))
+	require.NoError(t, newOfflinePass(rules).recoverRecords(missing))
 	require.Equal(t, []record{{owner: Owner{directory, "deleted"}}}, listRecords(directory))
 }
 
 func TestRecoveryCannotEmptyARecordThatAnAddHasWrittenSince(t *testing.T) {
-	owner, mappings := Owner{t.TempDir(), "repeated"}, listMappings(buildListedRules("repeated", "10.32.0.1:80"))
-	file := record{owner, 1, mappings}.writeUnlessPresent()
-	require.NoError(t, owner.writeRecord(mappings))
+	owner, mappings := Owner{t.TempDir(), "repeated"}, listDescribedMappings(t, buildListedRules("repeated", "10.32.0.1:80"))
+	file := newRecord(owner, mappings).writeUnlessPresent()
+	require.NoError(t, newRecord(owner, mappings).replaceFile())
 	require.NoError(t, errors.Join(file.Truncate(0), file.Close()))
-	require.Equal(t, mappings, owner.readRecord().mappings)
+	require.Equal(t, mappings, owner.readRecord().parseMappings())
 }

@@ -17,9 +17,13 @@ const (
 // ListDestinations returns each address to which a mapping of Ringlet or of portmap leads. It runs no program.
 func ListDestinations() (destinations []netip.Addr, _ error) {
 	err := runTransaction(func(query *transaction) error {
-		rules, err := query.listAllRules()
+		ownRules, err := query.listChains(tableName, mappingChain)
+		if err != nil {
+			return err
+		}
+		portmapRules, err := query.listPortmapRules()
 		destinations = nil
-		for _, listed := range rules {
+		for _, listed := range append(ownRules, portmapRules...) {
 			if listed.destination.IsValid() {
 				destinations = append(destinations, listed.destination)
 			}
@@ -92,7 +96,7 @@ func selectStaleRules(rules []rule, isStale map[netip.Addr]bool) []rule {
 }
 
 func (t *transaction) listAllRules() ([]rule, error) {
-	ownRules, err := t.listOwnRules()
+	ownRules, err := t.listSharedRules()
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +107,7 @@ func (t *transaction) listAllRules() ([]rule, error) {
 // listPortmapRules returns the containers' rules of portmap's backend nftables, and of
 // its backend iptables where that program stores its rules in nftables.
 func (t *transaction) listPortmapRules() ([]rule, error) {
-	rules, err := t.listCommentedRules(portmapTable, "hostports", "hostip_hostports", "masquerading")
+	rules, err := t.listChains(portmapTable, "hostports", "hostip_hostports", "masquerading")
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +135,8 @@ func groupByContainerChain(rules []rule) []rule {
 			rules[index].group = listed.chain
 		} else if strings.HasPrefix(listed.targetChain, portmapChainPrefix) {
 			rules[index].group = listed.targetChain
+		} else {
+			rules[index].group = ""
 		}
 	}
 	return slices.DeleteFunc(rules, func(listed rule) bool { return listed.group == "" })
@@ -144,7 +150,7 @@ func selectOneJumpPerChain(rules []rule) (jumps []rule) {
 	}
 	isSelected := map[chainKey]bool{}
 	for _, jump := range rules {
-		if key := (chainKey{jump.family, jump.targetChain}); strings.HasPrefix(key.name, portmapChainPrefix) && !isSelected[key] {
+		if key := (chainKey{jump.family, jump.targetChain}); (strings.HasPrefix(key.name, portmapChainPrefix) || jump.isOwnJump()) && !isSelected[key] {
 			isSelected[key] = true
 			jumps = append(jumps, jump)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // createOwner returns an owner whose interface is up, and a mapping of each of portCount ports from firstPort to address.
-func createOwner(t *testing.T, directory, name, address string, firstPort, portCount uint16) (_ Owner, mappings []Mapping) {
+func createOwner(t testing.TB, directory, name, address string, firstPort, portCount uint16) (_ Owner, mappings []Mapping) {
 	output, err := exec.Command("ip", "link", "add", name, "up", "type", "veth", "peer", "name", name+"-peer").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for index := range portCount {
@@ -25,10 +25,26 @@ func createOwner(t *testing.T, directory, name, address string, firstPort, portC
 	return Owner{directory, name}, mappings
 }
 
-func setMappings(t *testing.T, owner Owner, mappings []Mapping) {
+func setMappings(t testing.TB, owner Owner, mappings []Mapping) {
 	_, err := owner.SetMappings(mappings)
 	require.NoError(t, err)
 }
+
+// listInstalledMappings returns the kernel's mappings in the order of their precedence, and those of one map by their port.
+func listInstalledMappings(t *testing.T) (mappings []Mapping) {
+	require.NoError(t, runTransaction(func(query *transaction) error {
+		listed, err := query.listOwnRules()
+		for _, installed := range listed {
+			ofRule, err := query.listMappings([]rule{installed}, "")
+			require.NoError(t, err)
+			mappings = append(mappings, normalizeMappings(ofRule)...)
+		}
+		return err
+	}))
+	return mappings
+}
+
+func acceptHolder(string, netip.Addr) bool { return true }
 
 func TestRepairAfterAFlushKeepsTheRulesOfAnOverlappingAddFirst(t *testing.T) {
 	prerequisite.RequirePrograms(t, "nft")
@@ -52,11 +68,7 @@ func TestRepairAfterAFlushKeepsTheRulesOfAnOverlappingAddFirst(t *testing.T) {
 				continueAdd()
 				return true
 			}))
-			require.NoError(t, runTransaction(func(query *transaction) error {
-				listed, err := query.listOwnRules()
-				require.Equal(t, slices.Concat(lastMappings, secondMappings, firstMappings), listMappings(listed))
-				return err
-			}))
+			require.Equal(t, slices.Concat(lastMappings, secondMappings, firstMappings), listInstalledMappings(t))
 		})
 	}
 }
@@ -79,7 +91,7 @@ func TestRepairKeepsTheRecordOfAnOverlappingAdd(t *testing.T) {
 					lastMappings = lastMappings[:1]
 					setMappings(t, last, lastMappings)
 				} else {
-					require.NoError(t, last.writeRecord(lastMappings))
+					require.NoError(t, newRecord(last, lastMappings).replaceFile())
 				}
 			})
 			isHolder := func(string, netip.Addr) bool {
@@ -89,11 +101,7 @@ func TestRepairKeepsTheRecordOfAnOverlappingAdd(t *testing.T) {
 			require.NoError(t, Repair(directory, isHolder))
 			require.NoError(t, exec.Command("nft", "flush", "ruleset").Run())
 			require.NoError(t, Repair(directory, isHolder))
-			require.NoError(t, runTransaction(func(query *transaction) error {
-				listed, err := query.listOwnRules()
-				require.Equal(t, slices.Concat(lastMappings, firstMappings), listMappings(listed))
-				return err
-			}))
+			require.Equal(t, slices.Concat(lastMappings, firstMappings), listInstalledMappings(t))
 		})
 	}
 }

@@ -12,11 +12,7 @@ import (
 
 // In the mode ipvs, kube-proxy translates no destination in a NAT chain. It makes the address of each Service
 // a local one, on serviceInterface. No mapping applies to those addresses, which serviceSet holds.
-const (
-	serviceInterface, serviceSet = "kube-ipvs0", "services"
-	// maxElementCount keeps a list of elements below the 64 KiB of a netlink attribute.
-	maxElementCount = 1024
-)
+const serviceInterface, serviceSet = "kube-ipvs0", "services"
 
 // UpdateServiceAddresses makes the sets of the existing tables equal to the addresses of kube-proxy's Services.
 func UpdateServiceAddresses() error {
@@ -39,12 +35,8 @@ func UpdateServiceAddresses() error {
 	})
 }
 
-func describeServiceSet(family uint8) rtnetlink.Attributes {
-	return newPayload(family).AddString(unix.NFTA_SET_TABLE, tableName).AddString(unix.NFTA_SET_NAME, serviceSet)
-}
-
 func (t *transaction) hasServiceSet(family uint8) bool {
-	return t.socket.Send(newRequest(unix.NFT_MSG_GETSET, 0, describeServiceSet(family))) == nil
+	return t.socket.Send(newRequest(unix.NFT_MSG_GETSET, 0, describeSet(family, serviceSet))) == nil
 }
 
 // ensureServiceSet adds the set together with its elements, so that no mapping precedes them.
@@ -54,14 +46,10 @@ func (t *transaction) ensureServiceSet(family uint8) {
 	if family == unix.NFPROTO_IPV6 {
 		keyType, keyBytes = 8, 16
 	}
-	t.appendChange(unix.NFT_MSG_NEWSET, unix.NLM_F_CREATE, describeServiceSet(family).Add(unix.NFTA_SET_ID, encodeInteger(uint32(family))).
+	t.appendChange(unix.NFT_MSG_NEWSET, unix.NLM_F_CREATE, describeSet(family, serviceSet).Add(unix.NFTA_SET_ID, encodeInteger(uint32(family))).
 		Add(unix.NFTA_SET_KEY_TYPE, encodeInteger(keyType)).Add(unix.NFTA_SET_KEY_LEN, encodeInteger(keyBytes)))
 	addresses, _ := listServiceAddresses(family) // The change that interrupts a dump also causes an UpdateServiceAddresses.
 	t.changeServiceElements(unix.NFT_MSG_NEWSETELEM, family, addresses)
-}
-
-func selectServiceElements(family uint8) rtnetlink.Attributes {
-	return newPayload(family).AddString(unix.NFTA_SET_ELEM_LIST_TABLE, tableName).AddString(unix.NFTA_SET_ELEM_LIST_SET, serviceSet)
 }
 
 func (t *transaction) changeServiceElements(kind uint16, family uint8, addresses []netip.Addr) {
@@ -70,22 +58,15 @@ func (t *transaction) changeServiceElements(kind uint16, family uint8, addresses
 		for _, address := range batch {
 			elements = elements.Add(unix.NLA_F_NESTED|unix.NFTA_LIST_ELEM, encodeValue(unix.NFTA_SET_ELEM_KEY, address.AsSlice()))
 		}
-		t.appendChange(kind, 0, selectServiceElements(family).Add(unix.NLA_F_NESTED|unix.NFTA_SET_ELEM_LIST_ELEMENTS, elements))
+		t.appendChange(kind, 0, selectElements(family, serviceSet).Add(unix.NLA_F_NESTED|unix.NFTA_SET_ELEM_LIST_ELEMENTS, elements))
 	}
 }
 
 // listServiceElements fails with ENOENT if the set does not exist.
 func (t *transaction) listServiceElements(family uint8) (addresses []netip.Addr, _ error) {
-	if t.socket.Descriptor < 0 {
-		return nil, unix.ENOENT
-	}
-	query := newRequest(unix.NFT_MSG_GETSETELEM, unix.NLM_F_DUMP, selectServiceElements(family))
-	query.Visit = func(reply []byte) {
-		for element := range rtnetlink.Attributes(reply[headerBytes:]).Find(unix.NFTA_SET_ELEM_LIST_ELEMENTS).Values() {
-			addresses = append(addresses, element.Find(unix.NFTA_SET_ELEM_KEY).FindAddress(unix.NFTA_DATA_VALUE))
-		}
-	}
-	err := t.socket.Send(query)
+	err := t.visitElements(family, serviceSet, nil, func(element rtnetlink.Attributes) {
+		addresses = append(addresses, element.Find(unix.NFTA_SET_ELEM_KEY).FindAddress(unix.NFTA_DATA_VALUE))
+	})
 	return addresses, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -14,7 +13,7 @@ import (
 const (
 	// tableName exists in the families ip and ip6, since NAT in the family inet needs Linux 5.2.
 	tableName = "ringlet_hostports"
-	// mappingChain and masqueradeChain hold the containers' rules, whose comments start with Owner.HostInterface.
+	// mappingChain and masqueradeChain are the shared chains. The comments of their rules start with Owner.HostInterface.
 	mappingChain, masqueradeChain = "mappings", "masquerading"
 	// Like portmap's rules, the mappings follow those of kube-proxy, whose priority is -100.
 	destinationNATPriority = -99
@@ -83,39 +82,6 @@ func buildBaseChains(family uint8) []baseChain {
 	return buildNATChains(family)
 }
 
-// buildRules returns the rules of an owner's mappings, in the order of their precedence.
-func buildRules(hostInterface string, mappings []Mapping) (rules []rule) {
-	appendRule := func(address netip.Addr, chain, description string, parts ...expressions) {
-		rules = append(rules, rule{
-			family: getFamily(address), table: tableName, chain: chain,
-			comment: hostInterface + " " + description, expressions: slices.Concat(parts...),
-		})
-	}
-	var addresses []netip.Addr
-	for _, mapping := range mappings {
-		address := mapping.Container.Addr()
-		var toHost expressions
-		if hostAddress := mapping.Host.Addr(); !hostAddress.IsUnspecified() {
-			toHost = matchDestination(getFamily(address), unix.NFT_CMP_EQ, hostAddress.AsSlice())
-		}
-		toPort := matchPort(GetProtocolNumber(mapping.Protocol), mapping.Host.Port())
-		appendRule(address, mappingChain, mapping.String(), toPort, toHost, translateDestination(mapping.Container))
-		if !slices.Contains(addresses, address) {
-			addresses = append(addresses, address)
-		}
-	}
-	// A container would not send its reply through the host to a client with its own or a loopback address.
-	for _, address := range addresses {
-		family := getFamily(address)
-		toContainer := matchDestination(family, unix.NFT_CMP_EQ, address.AsSlice())
-		appendRule(address, masqueradeChain, "hairpin", toContainer, matchSource(family, address.AsSlice()), masqueradeSource())
-		if address.Is4() {
-			appendRule(address, masqueradeChain, "loopback", toContainer, matchSource(family, loopbackNetwork), masqueradeSource())
-		}
-	}
-	return rules
-}
-
 // hasChains is false after an error, which the transaction that adds the chains then reports.
 func (t *transaction) hasChains(family uint8, chains []baseChain) bool {
 	isActive := false
@@ -127,7 +93,7 @@ func (t *transaction) hasChains(family uint8, chains []baseChain) bool {
 		return false
 	}
 	return !slices.ContainsFunc(chains, func(expected baseChain) bool {
-		listed, err := t.listChain(family, tableName, expected.name)
+		listed, err := t.listPrivateChain(family, expected.name)
 		return err != nil || len(listed) != len(expected.rules)
 	})
 }
@@ -150,45 +116,10 @@ func (t *transaction) ensureBaseChains(family uint8) {
 			AddString(unix.NFTA_CHAIN_TYPE, chain.kind).Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook))
 		// Without a handle, this deletes every rule of the chain.
 		t.appendChange(unix.NFT_MSG_DELRULE, 0, selectChainRules(family, tableName, chain.name))
-		for _, body := range slices.Backward(chain.rules) {
-			t.insertRules([]rule{{family: family, table: tableName, chain: chain.name, expressions: body}})
+		for _, body := range chain.rules {
+			t.addRule(rule{family: family, table: tableName, chain: chain.name, expressions: body}, unix.NLM_F_APPEND)
 		}
 	}
-}
-
-// listOwnRules returns the containers' rules. The group of each is its Owner.HostInterface.
-func (t *transaction) listOwnRules() ([]rule, error) {
-	return t.listCommentedRules(tableName, mappingChain, masqueradeChain)
-}
-
-// listMappings returns the mappings that the comments of Ringlet's own rules describe.
-func listMappings(rules []rule) (mappings []Mapping) {
-	for _, described := range rules {
-		_, description, _ := strings.Cut(described.comment, " ")
-		if mapping, isValid := parseMapping(description); isValid {
-			mappings = append(mappings, mapping)
-		}
-	}
-	return mappings
-}
-
-func selectGroup(rules []rule, group string) []rule {
-	return slices.DeleteFunc(rules, func(listed rule) bool { return listed.group != group })
-}
-
-// subtractRules returns those of expected that listed lacks.
-func subtractRules(expected, listed []rule) []rule {
-	type ruleKey struct {
-		family  uint8
-		comment string
-	}
-	isListed := make(map[ruleKey]bool, len(listed))
-	for _, present := range listed {
-		isListed[ruleKey{present.family, present.comment}] = true
-	}
-	return slices.DeleteFunc(slices.Clone(expected), func(candidate rule) bool {
-		return isListed[ruleKey{candidate.family, candidate.comment}]
-	})
 }
 
 func listFamilies(rules []rule) []uint8 {

@@ -27,15 +27,17 @@ const (
 type rule struct {
 	family                uint8
 	table, chain, comment string
-	// expressions is set in a rule to be added, and the following fields in a listed one.
+	// expressions and mapElements are set only in a rule to be added.
 	expressions expressions
+	mapElements []Mapping
 	// handle identifies the rule in nftables, and specification in the legacy iptables.
 	handle, specification string
 	// group is equal for the rules of one container in one table.
 	group string
-	// destination is the address of a port mapping, and targetChain the chain of a jump.
+	// destination is the address of a port mapping, or of those behind a jump to an owner's chain.
 	destination netip.Addr
-	targetChain string
+	// targetChain is the chain of a jump, and mapName the map of a listed rule's ports.
+	targetChain, mapName string
 }
 
 // transaction reads nftables, and collects changes that take effect together.
@@ -49,8 +51,7 @@ type transaction struct {
 // has interrupted a listing, or has changed an object since it was listed.
 func runTransaction(prepare func(*transaction) error) (err error) {
 	for range maxAttemptCount {
-		err = attemptTransaction(prepare)
-		if !errors.Is(err, rtnetlink.ErrInterrupted) && !errors.Is(err, errConflict) {
+		if err = attemptTransaction(prepare); !errors.Is(err, errConflict) && !errors.Is(err, rtnetlink.ErrInterrupted) {
 			break
 		}
 	}
@@ -117,10 +118,11 @@ func newRequest(kind, flags uint16, payload []byte) rtnetlink.Request {
 
 func (t *transaction) appendChange(kind, flags uint16, payload []byte) {
 	change := newRequest(kind, flags, payload)
-	if kind == unix.NFT_MSG_DELRULE || kind == unix.NFT_MSG_DELCHAIN || kind == unix.NFT_MSG_DELSETELEM {
-		t.hasDeletion = true
+	isDeletion := kind == unix.NFT_MSG_DELRULE || kind == unix.NFT_MSG_DELCHAIN || kind == unix.NFT_MSG_DELSETELEM
+	if isDeletion || flags&unix.NLM_F_EXCL != 0 {
+		t.hasDeletion = t.hasDeletion || isDeletion
 		change.HandleError = func(err error) error {
-			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EBUSY) {
+			if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EBUSY) || errors.Is(err, unix.EEXIST) {
 				return errConflict
 			}
 			return err
@@ -137,21 +139,10 @@ func selectChainRules(family uint8, table, chain string) rtnetlink.Attributes {
 	return newPayload(family).AddString(unix.NFTA_RULE_TABLE, table).AddString(unix.NFTA_RULE_CHAIN, chain)
 }
 
-// insertRules puts rules, in their order, before the others of their chains.
-func (t *transaction) insertRules(rules []rule) {
-	for _, added := range slices.Backward(rules) {
-		t.addRule(added, 0)
-	}
-}
-
-// appendRules puts rules, in their order, after the others of their chains.
-func (t *transaction) appendRules(rules []rule) {
-	for _, added := range rules {
-		t.addRule(added, unix.NLM_F_APPEND)
-	}
-}
-
 func (t *transaction) addRule(added rule, flags uint16) {
+	if len(added.mapElements) > 0 {
+		added.expressions = slices.Concat(added.expressions, t.addPortMap(added.family, added.mapElements))
+	}
 	payload := selectChainRules(added.family, added.table, added.chain).
 		Add(unix.NLA_F_NESTED|unix.NFTA_RULE_EXPRESSIONS, added.expressions)
 	if comment := added.comment + "\x00"; added.comment != "" {
@@ -160,29 +151,42 @@ func (t *transaction) addRule(added rule, flags uint16) {
 	t.appendChange(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|flags, payload)
 }
 
-// deleteRules deletes listed rules, and the chain to which one of them jumps. That chain must then be empty.
+// deleteRules deletes listed rules, and the chain to which one of them jumps. A chain of portmap must then be empty.
 func (t *transaction) deleteRules(rules []rule) {
 	for _, deleted := range rules {
 		t.appendChange(unix.NFT_MSG_DELRULE, 0,
 			selectChainRules(deleted.family, deleted.table, deleted.chain).Add(unix.NFTA_RULE_HANDLE, []byte(deleted.handle)))
 	}
 	for _, jump := range selectOneJumpPerChain(rules) {
-		t.appendChange(unix.NFT_MSG_DELCHAIN, unix.NLM_F_NONREC, describeChain(jump.family, jump.table, jump.targetChain))
+		flags := uint16(unix.NLM_F_NONREC)
+		if jump.isOwnJump() {
+			flags = 0
+		}
+		t.appendChange(unix.NFT_MSG_DELCHAIN, flags, describeChain(jump.family, jump.table, jump.targetChain))
 	}
 }
 
-// listChain returns nothing if the chain does not exist.
-func (t *transaction) listChain(family uint8, table, chain string) (rules []rule, _ error) {
-	query := newRequest(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, selectChainRules(family, table, chain))
-	query.Visit = func(reply []byte) {
-		attributes := rtnetlink.Attributes(reply[headerBytes:])
-		listed := rule{family: family, table: table, chain: chain, handle: string(attributes.Find(unix.NFTA_RULE_HANDLE))}
-		if userData := attributes.Find(unix.NFTA_RULE_USERDATA); len(userData) > 2 && userData[0] == commentKind {
-			listed.comment = unix.ByteSliceToString(userData[2:])
-		}
-		listed.destination, listed.targetChain = decodeAction(family, attributes.Find(unix.NFTA_RULE_EXPRESSIONS))
-		rules = append(rules, listed)
+// listChain returns nothing if the chain does not exist. A commit to any table can interrupt it.
+func (t *transaction) listChain(family uint8, table, chain string) ([]rule, error) {
+	return t.dumpChain(family, table, chain, nil)
+}
+
+// listPrivateChain is listChain for a base chain or an owner's chain, whose rules no other commit shifts.
+func (t *transaction) listPrivateChain(family uint8, chain string) ([]rule, error) {
+	return t.dumpChain(family, tableName, chain, ignoreInterruption)
+}
+
+func ignoreInterruption(err error) error {
+	if errors.Is(err, rtnetlink.ErrInterrupted) {
+		return nil
 	}
+	return err
+}
+
+func (t *transaction) dumpChain(family uint8, table, chain string, handleError func(error) error) (rules []rule, _ error) {
+	query := newRequest(unix.NFT_MSG_GETRULE, unix.NLM_F_DUMP, selectChainRules(family, table, chain))
+	query.HandleError = handleError
+	query.Visit = func(reply []byte) { rules = append(rules, decodeRule(family, table, chain, reply)) }
 	if t.socket.Descriptor < 0 {
 		return nil, nil
 	}
@@ -192,18 +196,30 @@ func (t *transaction) listChain(family uint8, table, chain string) (rules []rule
 	return rules, nil
 }
 
-// listCommentedRules returns the rules of chains in both families. The group of each is the first word of its comment.
-func (t *transaction) listCommentedRules(table string, chains ...string) (rules []rule, _ error) {
+// decodeRule takes the first word of the rule's comment for its group.
+func decodeRule(family uint8, table, chain string, reply []byte) rule {
+	attributes := rtnetlink.Attributes(reply[headerBytes:])
+	listed := rule{family: family, table: table, chain: chain, handle: string(attributes.Find(unix.NFTA_RULE_HANDLE))}
+	if userData := attributes.Find(unix.NFTA_RULE_USERDATA); len(userData) > 2 && userData[0] == commentKind {
+		listed.comment = unix.ByteSliceToString(userData[2:])
+	}
+	listed.group, _, _ = strings.Cut(listed.comment, " ")
+	listed.decodeAction(attributes.Find(unix.NFTA_RULE_EXPRESSIONS))
+	if listed.isOwnJump() {
+		listed.destination = parseSummary(listed.comment).address
+	}
+	return listed
+}
+
+// listChains returns the rules of chains in both families.
+func (t *transaction) listChains(table string, chains ...string) (rules []rule, _ error) {
 	for _, family := range families {
 		for _, chain := range chains {
 			listed, err := t.listChain(family, table, chain)
 			if err != nil {
 				return nil, err
 			}
-			for _, commented := range listed {
-				commented.group, _, _ = strings.Cut(commented.comment, " ")
-				rules = append(rules, commented)
-			}
+			rules = append(rules, listed...)
 		}
 	}
 	return rules, nil

@@ -17,8 +17,7 @@ func TestConflictInALargeTransactionIsRepeated(t *testing.T) {
 	for port := range uint16(2000) {
 		mappings = append(mappings, Mapping{"tcp", netip.AddrPortFrom(netip.IPv4Unspecified(), 1+port), netip.MustParseAddrPort("10.32.0.2:80")})
 	}
-	_, err := owner.SetMappings(mappings)
-	require.NoError(t, err)
+	writeUnconvertedRules(t, owner, mappings)
 	attemptCount := 0
 	require.NoError(t, runTransaction(func(change *transaction) error {
 		attemptCount++

@@ -34,9 +34,10 @@ func (c *invocation) delegatePairDeletion(name string, index uint32) bool {
 
 // setMappings replaces the mappings of owner, and makes the UDP flows to the changed ports follow.
 func (c *invocation) setMappings(owner hostport.Owner, mappings []hostport.Mapping) error {
-	endpoints, err := owner.SetMappings(mappings)
+	change, err := owner.SetMappings(mappings)
+	endpoints := change.ListUDPEndpoints()
 	if len(endpoints) > 0 && (conntrack.CountFlows() <= maxInlineFlowCount || !c.delegateFlowDeletion(endpoints)) {
-		hostport.DeleteStaleUDPFlows(endpoints)
+		change.DeleteStaleUDPFlows()
 	}
 	return err
 }

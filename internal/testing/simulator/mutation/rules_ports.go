@@ -20,8 +20,8 @@ var portMutations = []Mutation{
 		Edit{"runtime/cleanup/mappings.go", "return offsets, errRunning", "return nil, nil"}),
 	removeTestedRule("failures-end-retention", Test{"test/containers", "TestAddressStaysOnItsHostAfterARestart"},
 		Edit{"runtime/cleanup/mappings.go", "return offsets, removal.err", "return nil, nil"}),
-	removeTestedRule("repeated-add-forgets-backend", Test{"test/containers", "TestRepeatedAddReplacesThePublishedPorts"},
+	removeTestedRule("repeated-add-forgets-backend", Test{"internal/platform/hostport", "TestAddReplacesTheRulesOfThePreviousRelease"},
 		Edit{"platform/hostport/hostport.go", "o.HasRecord() || len(mappings) == 0", "len(mappings) == 0"}),
 	removeTestedRule("repair-maps-released-address", Test{"test/containers", "TestPublishedPortReturnsAfterAFirewallReload"},
-		Edit{"platform/hostport/hostport.go", "!isForeign(saved) {", "!isForeign(saved) || true {"}),
+		Edit{"platform/hostport/repair.go", "if p.isForeign(saved.owner, mappings) {", "if false {"}),
 }
