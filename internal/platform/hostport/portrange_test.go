@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/prerequisite"
 )
 
 // checkCostBesidePortRange fails if another container's range of ports makes operation much more
@@ -70,6 +72,30 @@ func TestAddAndDeleteDoNotListTheRulesOfOtherContainers(t *testing.T) {
 		setMappings(t, Owner{directory, fmt.Sprint("other", index)}, parseRecord(fmt.Sprintf("tcp 0.0.0.0:80 10.32.1.%d:80\n", index)))
 	}
 	require.Less(t, countAllocations(), 1.2*baseline)
+}
+
+func TestIdleRepairListsNoRuleUntilSomethingChanges(t *testing.T) {
+	prerequisite.RequirePrograms(t, "nft")
+	netnstest.IsolateThread(t)
+	owner, mappings := createOwner(t, t.TempDir(), "web", "10.32.0.1", 8080, 9)
+	setMappings(t, owner, mappings)
+	var repairer Repairer
+	repairTwice := func() {
+		for range 2 {
+			require.NoError(t, repairer.Repair(owner.RuntimeDirectory, acceptHolder))
+		}
+	}
+	require.Less(t, testing.AllocsPerRun(1, repairTwice), testing.AllocsPerRun(1, func() { _ = Repair(owner.RuntimeDirectory, acceptHolder) }))
+	runNft(t, "", "flush", "chain", "ip", tableName, "web")
+	repairTwice()
+	require.NoError(t, owner.CheckMappings(mappings))
+	require.NoError(t, owner.removeRecord())
+	repairTwice()
+	require.ElementsMatch(t, mappings, owner.readRecord().parseMappings())
+	repairTwice()
+	require.NoError(t, exec.Command("ip", "link", "set", "web", "down").Run())
+	repairTwice()
+	require.Empty(t, listInstalledMappings(t))
 }
 
 func TestEveryPortCanBeMapped(t *testing.T) {

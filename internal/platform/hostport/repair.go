@@ -13,15 +13,37 @@ import (
 // of the firewall has deleted, and converts those of commit 6a547762, if isHolder confirms each address of the record.
 // On the same condition, it recovers a missing record from its rules. It reads the ports only of an owner that it changes.
 func Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
+	return new(Repairer).Repair(runtimeDirectory, isHolder)
+}
+
+// Repairer repeats Repair. It lists no rule while nothing has changed since a pass that found every owner intact.
+type Repairer struct {
+	// generation is 0 after any other pass.
+	generation uint32
+	owners     []Owner
+}
+
+// Repair is the function of that name. Calls must not overlap.
+func (r *Repairer) Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
+	current := Repairer{readGeneration(), ListOwners(runtimeDirectory)}
+	if r.generation != 0 && r.generation == current.generation && slices.Equal(r.owners, current.owners) &&
+		!slices.ContainsFunc(r.owners, func(owner Owner) bool { return IsInterfaceGone(owner.HostInterface) }) {
+		return nil
+	}
+	*r = Repairer{}
 	var pass repairPass
 	err := runTransaction(func(change *transaction) error {
 		pass = repairPass{transaction: change, runtimeDirectory: runtimeDirectory, isHolder: isHolder}
 		return pass.prepareChanges()
 	})
-	if err == nil {
-		DeleteStaleUDPFlows(selectUDPEndpoints(pass.changed))
+	if err != nil {
+		return err
 	}
-	return err
+	if pass.intactCount == len(current.owners) && pass.intactCount == len(pass.rulesByOwner) {
+		*r = current
+	}
+	DeleteStaleUDPFlows(selectUDPEndpoints(pass.changed))
+	return nil
 }
 
 // repairPass is one attempt of Repair.
@@ -31,6 +53,8 @@ type repairPass struct {
 	isHolder         func(hostInterface string, address netip.Addr) bool
 	rulesByOwner     map[string][]rule
 	changed          []Mapping
+	// intactCount is the number of owners whose rules match their record.
+	intactCount int
 }
 
 func (p *repairPass) prepareChanges() error {
@@ -81,6 +105,7 @@ func (p *repairPass) restoreRules(records []record) {
 		rules := p.rulesByOwner[saved.owner.HostInterface]
 		if found, isIntact := findIntactSummary(rules); isIntact && found.checksum == saved.computeChecksum() {
 			expected = append(expected, rules...)
+			p.intactCount++
 		} else if mappings := p.selectRestorable(saved); mappings != nil {
 			p.changed, hasDamage = append(p.changed, mappings...), true
 		}

@@ -108,6 +108,16 @@ func (t *transaction) commitChanges() error {
 	return t.socket.Send(batch...)
 }
 
+// readGeneration returns the number that each commit to any table changes, or 0 after an error.
+func readGeneration() (generation uint32) {
+	_ = runTransaction(func(query *transaction) error {
+		request := newRequest(unix.NFT_MSG_GETGEN, 0, newPayload(unix.NFPROTO_UNSPEC))
+		request.Visit = func(reply []byte) { generation = findInteger(reply[headerBytes:], unix.NFTA_GEN_ID) }
+		return query.socket.Send(request)
+	})
+	return generation
+}
+
 func newPayload(family uint8) rtnetlink.Attributes {
 	return rtnetlink.Attributes{family, unix.NFNETLINK_V0, 0, 0}
 }

@@ -30,6 +30,7 @@ type staleMappings struct {
 	logger   *slog.Logger
 	// repairMutex orders a repair, which restores the mappings of allocated addresses, and the listing that follows a release.
 	repairMutex sync.Mutex
+	repairer    hostport.Repairer
 	// removal is the latest one. Its addresses stay unused while it runs, since it could delete their next holder's mappings.
 	removal *mappingRemoval
 	// held has the addresses of hold.Cleanup.

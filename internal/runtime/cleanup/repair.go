@@ -49,7 +49,7 @@ func (q *Queue) runRepairs(ctx context.Context) {
 func (q *Queue) repairMappings() error {
 	q.mappings.repairMutex.Lock()
 	defer q.mappings.repairMutex.Unlock()
-	return hostport.Repair(q.config.RuntimeDirectory, q.isHolder)
+	return q.mappings.repairer.Repair(q.config.RuntimeDirectory, q.isHolder)
 }
 
 // isHolder reports whether address is allocated to the attachment whose veth pair ends in hostInterface.
