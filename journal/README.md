@@ -103,6 +103,7 @@ Each file records one design decision: the problem, the options with their figur
 - [A host that is busy with a deploy](busy-host.md)
 - [One host's figures of earlier commits](earlier-local-figures.md)
 - [Port mappings in Ringlet's own table](port-mappings.md)
+- [A chain and maps for each container's ports](port-chains.md)
 
 ## Releasing and reusing an address
 

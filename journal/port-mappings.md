@@ -6,6 +6,8 @@
 
 ## Design
 
+The layout of the rules has [since changed](port-chains.md).
+
 `platform/hostport` writes the tables `ip ringlet_hostports` and `ip6 ringlet_hostports` over netlink. A first ADD reads three base chains and sends one batch. Each rule's comment names the host's end of the pair and the mapping, so DEL, CHECK and the daemon need only the kernel.
 
 | Choice | Alternative, and why not |

@@ -1,9 +1,11 @@
-# N543: a large range of ports costs CPU time
+# N543: a large range of ports cost CPU time
 
 **Found by.** A model acting as a tester, on commit 6a547762.
 
-**Open.** Beside a container with 16,384 ports, an idle daemon used up to half a core, and another container's ADD took a second.
+**Symptom.** Beside a container with 16,384 ports, an idle daemon used up to half a core, and another container's ADD took a second.
 
-**Cause.** The repair lists and rebuilds one rule for each port every 2 s, and a change of a UDP port lists them all to select the stale flows. No fix was tried; [N539](n539-delete-burst-with-ports.md) has the options.
+**Cause.** The repair listed and rebuilt one rule for each port every 2 s, and a change of a UDP port listed them all to select the stale flows.
 
-**Test.** `TestRepairWithoutDamageDoesNotGrowWithAPortRange` is an expected failure. It counts the repair's heap allocations.
+**Fix.** The repair compares a checksum of the record with the jump's comment, and lists nothing while nftables has had no commit. The plugin selects the stale flows by its own old and new mappings. See [the design](../port-chains.md).
+
+**Tests.** `TestRepairWithoutDamageDoesNotGrowWithAPortRange` and `TestIdleRepairListsNoRuleUntilSomethingChanges`.

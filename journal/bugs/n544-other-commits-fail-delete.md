@@ -1,9 +1,11 @@
-# N544: other programs' nftables commits fail a DEL
+# N544: other programs' nftables commits failed a DEL
 
 **Found by.** A model acting as a tester, on commit 6a547762.
 
-**Open.** One container published 10,000 ports, and another program committed to its own table every 20 ms. The DEL of a container with one port then failed.
+**Symptom.** One container published 10,000 ports, and another program committed to its own table every 20 ms. The DEL of a container with one port then failed.
 
-**Cause.** The DEL lists every mapping. A commit to any table interrupts that dump, and `hostport.runTransaction` gives up after 100 attempts. No fix was tried; [N539](n539-delete-burst-with-ports.md) has the options.
+**Cause.** The DEL listed every mapping. A commit to any table interrupts that dump, and `hostport.runTransaction` gave up after 100 attempts.
 
-**Test.** `TestDeleteDoesNotListThePortRangeOfAnotherContainer` is an expected failure. It shows that the DEL lists the whole range. The failure itself needs a commit inside each of 100 dumps, which depends on the scheduler.
+**Fix.** A DEL [dumps only its own chain](../port-chains.md), which no other commit shifts, so it ignores an interruption. In the same case it took 20 ms.
+
+**Test.** `TestDeleteDoesNotListThePortRangeOfAnotherContainer`. The failure itself needs a commit inside each of 100 dumps, which depends on the scheduler.
