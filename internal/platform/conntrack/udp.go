@@ -15,6 +15,8 @@ const (
 	ipv4DestinationAttribute, ipv6DestinationAttribute = 2, 4
 	tupleProtocolAttribute, protocolNumberAttribute    = 2, 1
 	sourcePortAttribute, destinationPortAttribute      = 2, 3
+	// destinationNATFlag is in nf_conntrack_common.h.
+	destinationNATFlag = 1 << 5
 )
 
 // DeleteUDPFlows deletes the UDP flows that were sent to one of endpoints, except those for which isCurrent is true.
@@ -55,6 +57,16 @@ func DeleteUDPFlows(endpoints []netip.AddrPort, isCurrent func(destination, tran
 			isLocal[address] = isLocalAddress(routes, address)
 		}
 		return isLocal[address]
+	})
+}
+
+// DeleteTranslatedUDPFlows deletes the UDP flows whose destination has been translated to one of addresses.
+// The next datagram of each traverses the rules again.
+func DeleteTranslatedUDPFlows(addresses []netip.Addr) error {
+	return deleteMatchingFlows(func(flow rtnetlink.Attributes) bool {
+		status, protocol := flow.Find(statusAttribute), flow.Find(originalTupleAttribute).Find(tupleProtocolAttribute)
+		return len(status) == 4 && binary.BigEndian.Uint32(status)&destinationNATFlag != 0 &&
+			slices.Equal(protocol.Find(protocolNumberAttribute), []byte{unix.IPPROTO_UDP}) && slices.Contains(addresses, getReplySource(flow).Addr())
 	})
 }
 

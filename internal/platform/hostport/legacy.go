@@ -47,8 +47,8 @@ func getLegacyFirewall(family uint8) legacyFirewall {
 	return legacyFirewall{"ip6tables-legacy", "/proc/thread-self/net/ip6_tables_names", unix.AF_INET6, unix.SOL_IPV6, 140}
 }
 
-// listLegacyDestinations reads the kernel's table, so that a missing program or a held xtables lock delays no address without a mapping.
-func listLegacyDestinations(family uint8) ([]netip.Addr, error) {
+// listLegacyRules reads the kernel's table, so that a missing program or a held xtables lock delays no address without a mapping.
+func listLegacyRules(family uint8) ([]rule, error) {
 	firewall := getLegacyFirewall(family)
 	// A query would create the table.
 	if names, _ := os.ReadFile(firewall.tableListPath); !slices.Contains(strings.Fields(string(names)), iptablesTable) {
@@ -96,9 +96,12 @@ func (f legacyFirewall) readEntries() ([]byte, error) {
 	return table[entriesOffset:], queryTable(getEntriesOption, table)
 }
 
-// decodeLegacyEntries returns the destinations in portmap's chains. An entry with the target ERROR starts a chain, and holds its name.
-func decodeLegacyEntries(family uint8, entries []byte) (destinations []netip.Addr) {
-	position, chain := getLegacyFirewall(family).offsetsPosition, ""
+// decodeLegacyEntries returns the mappings in portmap's chains, and the jumps to those.
+// An entry with the target ERROR starts a chain, and holds its name.
+func decodeLegacyEntries(family uint8, entries []byte) (rules []rule) {
+	position, chain, tableBytes := getLegacyFirewall(family).offsetsPosition, "", len(entries)
+	// A jump holds the offset of its chain's first rule.
+	chainsByOffset, containerIDsByOffset := map[uint32]string{}, map[uint32]string{}
 	for len(entries) >= position+4 {
 		targetOffset := int(binary.NativeEndian.Uint16(entries[position:]))
 		nextOffset := int(binary.NativeEndian.Uint16(entries[position+2:]))
@@ -109,12 +112,18 @@ func decodeLegacyEntries(family uint8, entries []byte) (destinations []netip.Add
 		name, data := unix.ByteSliceToString(target[targetNameOffset:targetRevisionOffset]), target[targetDataOffset:]
 		if name == "ERROR" {
 			chain = unix.ByteSliceToString(data)
+			chainsByOffset[uint32(tableBytes-len(entries)+nextOffset)] = chain
+		} else if name == "" && chain == portmapEntryChain && len(data) >= 4 {
+			containerIDsByOffset[binary.NativeEndian.Uint32(data)] = findContainerID(entries[:targetOffset])
 		} else if name == "DNAT" && strings.HasPrefix(chain, portmapChainPrefix) {
-			destinations = append(destinations, decodeDNATTarget(family, uint32(target[targetRevisionOffset]), data))
+			rules = append(rules, rule{group: chain, destination: decodeDNATTarget(family, uint32(target[targetRevisionOffset]), data)})
 		}
 		entries = entries[nextOffset:]
 	}
-	return destinations
+	for offset, containerID := range containerIDsByOffset {
+		rules = append(rules, rule{group: chainsByOffset[offset], containerID: containerID})
+	}
+	return rules
 }
 
 // decodeDNATTarget returns the first address of a struct nf_nat_range, or at revision 0 of a struct nf_nat_ipv4_multi_range_compat.
@@ -132,10 +141,10 @@ func decodeDNATTarget(family uint8, revision uint32, data []byte) (address netip
 }
 
 // removeLegacyMappings needs the host's programs, since only they take the xtables lock and rebuild the table.
-func removeLegacyMappings(ctx context.Context, family uint8, isStale map[netip.Addr]bool) error {
+func removeLegacyMappings(ctx context.Context, family uint8, isStale func(rule) bool) error {
 	hasStaleMapping := func() (bool, error) {
-		destinations, err := listLegacyDestinations(family)
-		return slices.ContainsFunc(destinations, func(address netip.Addr) bool { return isStale[address] }), err
+		rules, err := listLegacyRules(family)
+		return slices.ContainsFunc(rules, isStale), err
 	}
 	if isNeeded, err := hasStaleMapping(); !isNeeded {
 		return err

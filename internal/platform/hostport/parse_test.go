@@ -26,7 +26,7 @@ func TestChainWithALiveMappingLosesOnlyItsStaleOne(t *testing.T) {
 -A CNI-HOSTPORT-DNAT -p udp -j CNI-DN-b
 COMMIT
 `
-	isStale := map[netip.Addr]bool{netip.MustParseAddr("10.32.0.9"): true}
+	isStale := matchAddresses([]netip.Addr{netip.MustParseAddr("10.32.0.9")})
 	require.Equal(t, `*nat
 -D CNI-DN-a -p tcp -m tcp --dport 80 -j DNAT --to-destination 10.32.0.9:80
 -D CNI-DN-b -s 127.0.0.1/32 -p tcp -m tcp --dport 81 -j CNI-HOSTPORT-SETMARK

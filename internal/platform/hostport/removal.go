@@ -16,48 +16,61 @@ const (
 
 // ListDestinations returns each address to which a mapping of Ringlet or of portmap leads. It runs no program.
 func ListDestinations() (destinations []netip.Addr, _ error) {
-	err := runTransaction(func(query *transaction) error {
+	rules, err := listMappingRules(func(query *transaction) ([]rule, error) {
 		ownRules, err := query.listChains(tableName, mappingChain)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		portmapRules, err := query.listPortmapRules()
-		destinations = nil
-		for _, listed := range append(ownRules, portmapRules...) {
-			if listed.destination.IsValid() {
-				destinations = append(destinations, listed.destination)
-			}
+		return append(ownRules, portmapRules...), err
+	})
+	for _, listed := range rules {
+		if listed.destination.IsValid() {
+			destinations = append(destinations, listed.destination)
 		}
+	}
+	return destinations, err
+}
+
+// listMappingRules returns the result of listRules, and portmap's rules in the legacy iptables.
+func listMappingRules(listRules func(*transaction) ([]rule, error)) (rules []rule, _ error) {
+	err := runTransaction(func(query *transaction) (err error) {
+		rules, err = listRules(query)
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("list the port mappings of nftables: %w", err)
 	}
 	for _, family := range families {
-		legacyDestinations, err := listLegacyDestinations(family)
+		legacyRules, err := listLegacyRules(family)
 		if err != nil {
 			return nil, err
 		}
-		destinations = append(destinations, legacyDestinations...)
+		rules = append(rules, legacyRules...)
 	}
-	return destinations, nil
+	return rules, nil
 }
 
 // RemoveMappings removes each mapping of Ringlet or of portmap that leads to one of addresses.
 func RemoveMappings(ctx context.Context, addresses []netip.Addr) error {
-	return removeMappings(ctx, addresses, (*transaction).listAllRules)
+	return removeMappings(ctx, matchAddresses(addresses), (*transaction).listAllRules)
 }
 
 // RemovePortmapMappings is RemoveMappings without those of Ringlet.
 func RemovePortmapMappings(ctx context.Context, addresses []netip.Addr) error {
-	return removeMappings(ctx, addresses, (*transaction).listPortmapRules)
+	return removeMappings(ctx, matchAddresses(addresses), (*transaction).listPortmapRules)
 }
 
-func removeMappings(ctx context.Context, addresses []netip.Addr, listRules func(*transaction) ([]rule, error)) error {
-	isStale := make(map[netip.Addr]bool, len(addresses))
+// matchAddresses returns the test for a mapping that leads to one of addresses.
+func matchAddresses(addresses []netip.Addr) func(rule) bool {
+	isSelected := make(map[netip.Addr]bool, len(addresses))
 	for _, address := range addresses {
-		isStale[address] = true
+		isSelected[address] = true
 	}
+	return func(listed rule) bool { return isSelected[listed.destination] }
+}
+
+func removeMappings(ctx context.Context, isStale func(rule) bool, listRules func(*transaction) ([]rule, error)) error {
 	err := runTransaction(func(change *transaction) error {
 		rules, err := listRules(change)
 		change.deleteRules(selectStaleRules(rules, isStale))
@@ -74,15 +87,15 @@ func removeMappings(ctx context.Context, addresses []netip.Addr, listRules func(
 	return nil
 }
 
-// selectStaleRules returns the mappings to stale addresses, and the other rules of each container that has no further mapping.
-func selectStaleRules(rules []rule, isStale map[netip.Addr]bool) []rule {
+// selectStaleRules returns the stale mappings, and the other rules of each container that has no further mapping.
+func selectStaleRules(rules []rule, isStale func(rule) bool) []rule {
 	type groupKey struct {
 		family       uint8
 		table, group string
 	}
 	hasStaleMapping, hasLiveMapping := map[groupKey]bool{}, map[groupKey]bool{}
 	for _, listed := range rules {
-		if key := (groupKey{listed.family, listed.table, listed.group}); isStale[listed.destination] {
+		if key := (groupKey{listed.family, listed.table, listed.group}); isStale(listed) {
 			hasStaleMapping[key] = true
 		} else if listed.destination.IsValid() {
 			hasLiveMapping[key] = true
@@ -91,7 +104,7 @@ func selectStaleRules(rules []rule, isStale map[netip.Addr]bool) []rule {
 	return slices.DeleteFunc(rules, func(listed rule) bool {
 		key := groupKey{listed.family, listed.table, listed.group}
 		isGroupStale := listed.group != "" && hasStaleMapping[key] && !hasLiveMapping[key]
-		return !isStale[listed.destination] && !isGroupStale
+		return !isStale(listed) && !isGroupStale
 	})
 }
 

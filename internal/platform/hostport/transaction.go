@@ -34,6 +34,8 @@ type rule struct {
 	handle, specification string
 	// group is equal for the rules of one container in one table.
 	group string
+	// containerID is in the comment of a jump of portmap, with its backend iptables.
+	containerID string
 	// destination is the address of a port mapping, or of those behind a jump to an owner's chain.
 	destination netip.Addr
 	// targetChain is the chain of a jump, and mapName the map of a listed rule's ports.
@@ -217,6 +219,8 @@ func decodeRule(family uint8, table, chain string, reply []byte) rule {
 	listed.decodeAction(attributes.Find(unix.NFTA_RULE_EXPRESSIONS))
 	if listed.isOwnJump() {
 		listed.destination = parseSummary(listed.comment).address
+	} else if chain == portmapEntryChain {
+		listed.containerID = findContainerID(reply)
 	}
 	return listed
 }

@@ -38,6 +38,7 @@ type Queue struct {
 	flows    staleFlows
 	ports    changedPorts
 	holders  reservedHolders
+	audit    portmapAudit
 	// restoredAt is the loop time of the first scan. The addresses that were gated until then come from the log.
 	restoredAt time.Duration
 }
@@ -79,8 +80,9 @@ func (q *Queue) BeginScan(ticket quarantine.Ticket, now time.Duration) bool {
 func (q *Queue) RunScan(ticket quarantine.Ticket, readNamespaces func() gate.Scan) gate.Scan {
 	// A container gets its address before its mappings. So in this order,
 	// the scan finds each container that has a listed mapping and still runs.
-	mapped := q.listMappedOffsets(ticket)
+	mapped, finishAuditScan := q.listMappedOffsets(ticket), q.beginAuditScan(ticket)
 	scan := readNamespaces()
+	finishAuditScan(scan)
 	if scan.Err == nil {
 		q.local.SetCleanupHolds(q.removeStaleMappings(mapped, ticket, scan))
 	}

@@ -29,7 +29,7 @@ const (
 func (q *Queue) runRepairs(ctx context.Context) {
 	failureLog := rate.Sometimes{Interval: time.Minute}
 	for {
-		if err := errors.Join(q.repairMappings(), q.removeDelegatedMappings(ctx)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(q.repairMappings(), q.removeDelegatedMappings(ctx), q.removeRestoredMappings(ctx)); err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { q.config.Logger.Warn("cannot repair the published ports", "error", err) })
 		}
 		if len(q.ListNotices()) > 0 {

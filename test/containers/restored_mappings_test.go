@@ -1,0 +1,70 @@
+package containers
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRestoredFirewallLosesTheMappingsOfGoneContainers(t *testing.T) {
+	for _, backend := range []string{"iptables", "legacy", "nftables"} {
+		t.Run(backend, func(t *testing.T) {
+			runIsolated(t, []string{"nft", "iptables-legacy"}, func() {
+				if backend == "legacy" {
+					selectLegacyIPTables(t)
+				}
+				host := startSingleHost(t, fleetBlock)
+				host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+				// Each call publishes the port that is the container's ID.
+				publishPort := func(hostPort, arguments string) (pluginCall, []string) {
+					_, call := newVethContainer(t, hostPort)
+					call.arguments = arguments
+					chained, addresses := host.attachContainer(call)
+					if backend == "nftables" {
+						publishWithNFTablesBackend(t, hostPort, hostPort, addresses)
+					} else {
+						chained.mainPlugin, chained.fields = "portmap", chained.fields+strings.Replace(portMappings, "8080", hostPort, 1)
+						host.attachContainer(chained)
+					}
+					return call, addresses
+				}
+				listRules := func() string {
+					return runCommand(t, "sh", "-c", `{ iptables -t nat -S; ip6tables -t nat -S; nft --stateless list ruleset; } 2>&1`)
+				}
+				publishPort("7070", "")
+				publishPort("7171", "")
+				host.runRinglet("release", "cni/pods/7171/eth0")
+				freedCall, freedAddresses := publishPort("8080", "")
+				reusedCall, reusedAddresses := publishPort("8181", "")
+				runCommand(t, "sh", "-ec", "iptables-save >/run/ipv4; ip6tables-save >/run/ipv6")
+				host.deleteContainer(freedCall)
+				host.deleteContainer(reusedCall)
+				waitForSuccess(t, host.formatCommand("allocate", "passed", "--address", freedAddresses[0])...)
+				host.runRinglet("release", "passed")
+				waitUntil(t, "both addresses have passed the gate", func() bool { return host.getOverview().Kernel.GatedCount == 1 })
+				_, nextCall := newVethContainer(t, "next")
+				nextCall.arguments = "IP=" + reusedAddresses[0]
+				host.attachContainer(nextCall)
+				require.NotContains(t, listRules(), "dport 8080")
+
+				if backend == "nftables" {
+					publishWithNFTablesBackend(t, "8080", "8080", freedAddresses)
+					publishWithNFTablesBackend(t, "8181", "8181", reusedAddresses)
+				} else {
+					runCommand(t, "bash", "-ec", `for family in "" 6; do
+						(exec -a ip${family}tables-restore "$(command -v iptables)" </run/ipv${family:-4}); done`)
+				}
+				require.Contains(t, listRules(), "dport 8080")
+				publishPort("9090", "")
+				waitUntil(t, "the restored mappings are gone", func() bool {
+					rules := listRules()
+					return !strings.Contains(rules, "dport 8080") && !strings.Contains(rules, "dport 8181")
+				})
+				for _, hostPort := range []string{"7070", "7171", "9090"} {
+					require.Contains(t, listRules(), "dport "+hostPort, "its container runs")
+				}
+			})
+		})
+	}
+}
