@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,5 +121,35 @@ func BenchmarkRepairWithoutDamage(b *testing.B) {
 				require.NoError(b, Repair(directory, acceptHolder))
 			}
 		})
+	}
+}
+
+func BenchmarkAdd(b *testing.B) {
+	for _, containerCount := range []int{1, 500} {
+		for _, portCount := range []int{1, maxSharedMappingCount, 20} {
+			b.Run(fmt.Sprintf("beside %d dual-stack containers with %d", containerCount, portCount), func(b *testing.B) {
+				netnstest.IsolateThread(b)
+				directory := b.TempDir()
+				addContainer := func(index, portCount int) Owner {
+					var lines string
+					for port := range portCount {
+						lines += fmt.Sprintf("tcp 0.0.0.0:%d 10.32.%d.%d:80\ntcp [::]:%[1]d [fd00::%[2]d:%d]:80\n", 8080+port, index/256, index%256)
+					}
+					owner := Owner{directory, fmt.Sprint("web", index)}
+					setMappings(b, owner, parseRecord(lines))
+					return owner
+				}
+				for index := range containerCount {
+					addContainer(index, portCount)
+				}
+				for b.Loop() {
+					owner := addContainer(containerCount, 1)
+					b.StopTimer()
+					setMappings(b, owner, nil)
+					time.Sleep(closeDelay / 4)
+					b.StartTimer()
+				}
+			})
+		}
 	}
 }
