@@ -32,4 +32,18 @@ The tests are `TestPortMappingEndsBeforeItsAddressMovesAlthoughPortmapIsSlow` an
 
 **The fix at the cause** replaces all six. The daemon finds mappings by their address in the kernel, needs no record, and holds the address until they are gone: see [cleanup-queue.md](../cleanup-queue.md) and [port-mappings.md](../port-mappings.md). The tests are `TestNoMappingLeadsToTheNextHolderOfAnAddress`, for each of four kinds of rule, `TestAddressStaysOnItsHostWhileIPTablesFails` and `TestAddressStaysOnItsHostAfterARestart`. The tests of the records went with them.
 
-**Limits.** Rules that neither Ringlet nor `portmap` made are the operator's. So is a saved rule of `portmap` that a restore of the firewall brings back after its address has left the quarantine; it lasts until that address is next released, or is free at a start of the daemon. The limit of [N119](n119-udp-flow.md) applies too.
+**Limits.** Rules that neither Ringlet nor `portmap` made are the operator's. The limit of [N119](n119-udp-flow.md) applies too.
+
+## A restored firewall
+
+A model that audited the limits found the last case: a restore of a saved firewall brings back a rule of `portmap` after its address has left the quarantine. It then led to each next holder, until that address was next released here.
+
+**Fix.** Each repair also lists `portmap`'s mappings into the blocks. It removes one if a CNI container with another ID than the rule's comment has the address. For an address without a local allocation, it first requests an exhaustive scan, and removes the rule if that does not find the address. It selects the rules by their container's chain or comment, so it needs no hold to spare those of a next holder. It then deletes the translated UDP flows to the address. Nothing is removed during an import.
+
+**Rejected.** The name of the container's chain is a hash of the network and the ID, and would have saved decoding the comments. But a container can be imported under another network's name, and would lose its ports.
+
+**Test.** `TestRestoredFirewallLosesTheMappingsOfGoneContainers`, for the three backends.
+
+**Cost.** Eight more dumps every 2 or 5 s, which are empty without `portmap`, one for each of its containers, and a read of the legacy table `nat` if that exists.
+
+**What remains.** The rule works until the next repair, or the one after the scan, and a TCP connection from that time goes on. Nothing can precede another program's commit. A local holder that is no CNI container may have run `portmap` under any ID, so that rule stays. So does one to a reserved address, or to an unallocated one under a restricted scan.
