@@ -255,7 +255,9 @@ func TestRepeatedAddReplacesThePublishedPorts(t *testing.T) {
 				call.fields = formatPortMappings(members...)
 			}
 			attached, _ := host.attachContainer(call)
-			require.Equal(t, len(members), strings.Count(listOwnMappings(t), "dnat to"))
+			// A mapping is a rule, or an element of a rule's map.
+			installed := listOwnMappings(t)
+			require.Equal(t, len(members), strings.Count(installed, "dnat to")-strings.Count(installed, "dport map")+strings.Count(installed, " : 80"))
 			require.Zero(t, host.runPluginCommand("CHECK", attached))
 		}
 	})
