@@ -72,6 +72,8 @@ const (
 	FeatureUnlimitedDomains = Feature(Version6)
 	// FeatureDelegatedVotes lets a borrowed voter leave by passing its vote to a proxy.
 	FeatureDelegatedVotes = Feature(Version6)
+	// FeatureUndrainedHolders keeps the copies of the address history on hosts that are not drained.
+	FeatureUndrainedHolders = Feature(Version6)
 	// FeatureDatagrams sends claims, grants and quorum writes to a member without a link as datagrams.
 	FeatureDatagrams = Feature(Version6)
 )

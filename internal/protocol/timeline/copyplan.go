@@ -54,7 +54,7 @@ type copyPlan struct {
 }
 
 func (r *Replicator) planCopies() *copyPlan {
-	r.placement.setEpochs(r.State.ListPeerEpochs())
+	r.placement.setEpochs(r.State)
 	segments := r.Store.List()
 	isOwn := func(segment Segment) bool { return segment.ID.Source == r.Self }
 	own := slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool { return !isOwn(segment) })

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/overlay/topology"
 )
 
@@ -18,16 +19,18 @@ const (
 
 // placement finds the holders of segments by consistent hashing, on the overlay's first cycle. So
 // a holder already has a link to the next one, and a join or a departure moves only nearby segments.
-// A suspended member remains a holder, so that a timeout causes no copying.
+// A suspended member remains a holder, so that a timeout causes no copying. A drained member is a
+// holder only if its site has too few others, because drained hosts are often terminated together.
 type placement struct {
-	epochs []*epoch.Epoch
+	epochs        []*epoch.Epoch
+	avoidsDrained bool
 	// sites caches the members of each site hash under epochs, and fleet the cycle of all sites.
 	sites map[uint32]siteMembers
 	fleet cycle
 }
 
 type siteMembers struct {
-	cycle cycle
+	cycle, drained cycle
 	// voters complete the holders of a site with too few members, which borrows them from other sites.
 	voters []hostid.Node
 }
@@ -41,16 +44,17 @@ type positionedNode struct {
 }
 
 // setEpochs must precede listHolders.
-func (p *placement) setEpochs(epochs []*epoch.Epoch) {
-	if p.sites == nil || !slices.Equal(epochs, p.epochs) {
-		p.epochs, p.sites, p.fleet = slices.Clone(epochs), map[uint32]siteMembers{}, nil
+func (p *placement) setEpochs(state *replica.Replica) {
+	epochs, avoidsDrained := state.ListPeerEpochs(), state.Supports(replica.FeatureUndrainedHolders)
+	if p.sites == nil || !slices.Equal(epochs, p.epochs) || avoidsDrained != p.avoidsDrained {
+		p.epochs, p.avoidsDrained, p.sites, p.fleet = slices.Clone(epochs), avoidsDrained, map[uint32]siteMembers{}, nil
 	}
 }
 
 // listHolders returns the holders of source's segments, in the order in which they copy them, and the spares.
 func (p *placement) listHolders(source Source) (holders, spares []hostid.Node) {
 	members := p.getMembers(source.SiteHash)
-	nodes := appendMissing(members.cycle.listFrom(source.Node), members.voters)
+	nodes := appendMissing(members.cycle.listFrom(source.Node), slices.Concat(members.drained.listFrom(source.Node), members.voters))
 	// A site that has been retired keeps no voters.
 	if len(nodes) < holderCount {
 		if p.fleet == nil {
@@ -77,7 +81,14 @@ func (p *placement) getMembers(siteHash uint32) siteMembers {
 		return members
 	}
 	tables := slices.DeleteFunc(slices.Clone(p.epochs), func(table *epoch.Epoch) bool { return HashSite(table.Site) != siteHash })
-	members.cycle = buildCycle(tables)
+	drained := epoch.CollectDrainedNodes(tables)
+	for _, member := range buildCycle(tables) {
+		if p.avoidsDrained && drained.Contains(member.node) {
+			members.drained = append(members.drained, member)
+		} else {
+			members.cycle = append(members.cycle, member)
+		}
+	}
 	for _, table := range tables {
 		for _, voter := range table.Voters {
 			if p.isUnfenced(voter.Node) {

@@ -311,7 +311,7 @@ func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error
 	if r.appendCount == maxAppendCount {
 		return nil // The sender repeats it.
 	}
-	r.placement.setEpochs(r.State.ListPeerEpochs())
+	r.placement.setEpochs(r.State)
 	answer := &copyAnswer{ID: request.ID, Sizes: make([]int64, len(request.Parts))}
 	for index, received := range request.Parts {
 		holders, _ := r.placement.listHolders(received.Segment.Source)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/api"
 	"ringlet/internal/protocol/timeline"
 	"ringlet/internal/runtime/history"
 	"ringlet/internal/testing/simulator"
@@ -77,6 +78,29 @@ func TestSegmentsOutliveAllTheirFirstHolders(t *testing.T) {
 		f.RunFor(3 * time.Minute)
 		f.requireThreeCopies()
 	}
+}
+
+func TestSegmentsOutliveDrainedHostsThatAreTerminatedTogether(t *testing.T) {
+	for _, remainingCount := range []int{1, 3} {
+		f, sites := startFleet(t, 8)
+		require.True(t, f.DrainHosts(time.Minute, sites[0][remainingCount:], func(*simulator.Host) {}))
+		f.RunFor(time.Minute)
+		simulator.DestroyHosts(sites[0][remainingCount:]...)
+		for id := range f.segments {
+			require.Equal(t, remainingCount, f.countCopies(id), "copies of %v", id)
+		}
+	}
+}
+
+func TestCanceledDrainLeavesThreeCopies(t *testing.T) {
+	f, sites := startFleet(t, 8)
+	require.True(t, f.DrainHosts(time.Minute, sites[0][2:], func(*simulator.Host) {}))
+	f.RunFor(time.Minute)
+	for _, host := range sites[0] {
+		host.RequestDrain(api.DrainRequest{Cancels: true})
+	}
+	f.RunFor(5 * time.Minute)
+	f.requireThreeCopies()
 }
 
 func TestSiteOfOneHostKeepsCopiesInOtherSites(t *testing.T) {
