@@ -1,4 +1,4 @@
-# N635: a rebooted host and a partial member wait for each other (open)
+# N635: a rebooted host and a partial member waited for each other
 
 **Found by.** A model, with schedule seed 831001260 on 03490b03. It has not been shown on real daemons.
 
@@ -8,8 +8,10 @@
 
 **Reach.** A host is partial only after joining a site of 256 or more rows, normally for a fraction of a second. The rebooted host must also reach no other witness. The seed lowers that threshold to one row.
 
-**Why it is open.** No fix was attempted, because either way out removes a rule that the model `partial-replica` needs. A partial host that accepted this source would witness the ring that it has just fetched there, which may be that of an old disk. Ignoring a partial member would confirm the same disk. The partial host has only its own site's tables, so it cannot tell that no other member exists.
+**Fix.** A partial host answers a separate request (`verification/partialpeers.go`), with its change count and whether it has a link to a source. The answer is causal, so it brings the host's tables and records. It is still no witness and no voter. But if it has no source, waiting for it can bring nothing more. The rebooted host then acts as it would without that peer: it is provisional after a short downtime, and the only host if no other member is listed. Those are the cases of [K2](k2-recent-snapshot.md) and [K3](k3-outdated-peers.md), and the partial host's knowledge only narrows them.
 
-**Workaround.** Start another member, or run `ringlet confirm-state` on the rebooted host if its disk is current.
+**Rejected.** A partial host that accepted this source would witness the ring that it has just fetched there. Ignoring every partial peer would let a snapshot allocate although that peer is about to get the proof.
 
-**Test.** `TestRebootedHostIsConfirmedBesideOnlyAPartialMember` is an expected failure. It also checks `confirm-state`.
+**Tests.** `TestRebootedHostIsConfirmedBesideOnlyAPartialMember`, formerly an expected failure, `TestImageIsStaleBesideOnlyAPartialMember` and `TestRebootedHostServesBesideAPartialPeerOnlyIfThatLacksASource`. The model `partial-replica` has no timeouts, so it does not cover this rule.
+
+**Cost.** An unconfirmed host asks each partial neighbor every 0.4 s.

@@ -21,4 +21,6 @@ const (
 	PeerRefusing
 	// PeerStalled means that a connection has failed although the peer runs, as when it is paused or its disk hangs.
 	PeerStalled
+	// PeerPartial means that a link is open to a peer that is still fetching the replica.
+	PeerPartial
 )

@@ -31,6 +31,8 @@ type ChangeCounts interface {
 type witnessRequest struct {
 	// QueryID is random, so an answer to an earlier process does not count.
 	QueryID uint64 `cbor:"1,keyasint"`
+	// AcceptsPartial means that the answer will not count as that of a witness or a voter.
+	AcceptsPartial bool `cbor:"2,keyasint,omitempty"`
 }
 
 type witnessAnswer struct {
@@ -48,6 +50,8 @@ type witnessAnswer struct {
 	HasJustBooted bool `cbor:"7,keyasint,omitempty"`
 	// OperatorValidity is the time for which an operator's confirmation still shows that the witness is current.
 	OperatorValidity time.Duration `cbor:"8,keyasint,omitempty"`
+	// LacksSource means that the sender is partial, and has no link to a confirmed host with a whole replica.
+	LacksSource bool `cbor:"9,keyasint,omitempty"`
 }
 
 // ConnectNetwork lets the verifier ask its witnesses, and answer as one. network must
@@ -65,7 +69,7 @@ func (v *Verifier) askWitness(index int) {
 	node := v.witnesses[index].node
 	v.witnesses[index].queryID = v.queries.Start(query.Query[witnessAnswer]{
 		Targets: []hostid.Node{node}, Interval: requestInterval,
-		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
+		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{QueryID: id} },
 		Send: func(_ []hostid.Node, _ bool, request any) {
 			if v.isNeighbor(node) && (!v.witnesses[index].hasAnswered || v.witnesses[index].isRefused || !v.hasVoterQuorum()) {
 				v.network.Send(node, messaging.KindWitnessRequest, request)
@@ -82,13 +86,13 @@ func (v *Verifier) askWitness(index int) {
 }
 
 func (v *Verifier) handleRequest(from hostid.Node, request *witnessRequest) error {
-	if v.state.IsPartial() {
+	if v.state.IsPartial() && !request.AcceptsPartial {
 		return nil // The replica may lack the record that proves the sender stale. The sender repeats its request.
 	}
 	v.network.Send(from, messaging.KindWitnessAnswer, witnessAnswer{
 		QueryID: request.QueryID, ChangeCount: v.counts.GetCount(from), IsConfirmed: v.progress.Phase == Confirmed, VoterAges: v.collectVoterAges(),
 		IsRingBusy: v.activity.isBusy(v.environment), IsRefused: v.isRefused(), HasJustBooted: v.measureUptime() < MaxSpreadDuration,
-		OperatorValidity: v.getOperatorValidity(),
+		OperatorValidity: v.getOperatorValidity(), LacksSource: v.state.IsPartial() && !v.overlay.HasWholeSource(),
 	})
 	return nil
 }

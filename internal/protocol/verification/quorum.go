@@ -128,7 +128,7 @@ func (v *Verifier) askMajority() {
 	attemptCount := uint(0)
 	v.majorityQueryID = v.queries.Start(query.Query[witnessAnswer]{
 		Interval:     requestInterval,
-		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
+		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{QueryID: id} },
 		Send: func(_ []hostid.Node, isRepeat bool, request any) {
 			if attemptCount++; bits.OnesCount(attemptCount) > 1 && attemptCount%maxAttemptPeriod != 0 {
 				return

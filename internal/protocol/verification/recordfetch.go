@@ -24,7 +24,7 @@ const (
 func (v *Verifier) FetchVoterReplicas(voters epoch.Voters, done func()) (cancel func()) {
 	id := v.queries.Start(query.Query[witnessAnswer]{
 		Targets: voters.ListNodes(), Interval: proofInterval,
-		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{id} },
+		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{QueryID: id} },
 		Send: func(pending []hostid.Node, _ bool, request any) {
 			for _, node := range pending {
 				v.network.Send(node, messaging.KindWitnessRequest, request)

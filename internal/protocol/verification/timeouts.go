@@ -46,6 +46,9 @@ func (v *Verifier) findLivePeer(start time.Duration, states []messaging.LivePeer
 		if peer.State == messaging.PeerConnecting && (v.clock.Now() >= start+maxConnectDuration || v.isAnswerOverdue(peer.Node)) {
 			peer.State = messaging.PeerStalled
 		}
+		if peer.State == messaging.PeerPartial && !v.lacksSource[peer.Node] {
+			peer.State = messaging.PeerStalled
+		}
 		if slices.Contains(states, peer.State) && !v.hasAnswered(peer.Node) {
 			return peer, true
 		}

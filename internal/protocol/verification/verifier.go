@@ -97,6 +97,7 @@ type Overlay interface {
 	SetBoot(boot messaging.Boot)
 	IsNeighborConfirmed(node hostid.Node) bool
 	HasUnlistedSeed() bool
+	HasWholeSource() bool
 	ListLivePeers() []messaging.LivePeer
 	GetLongestRoundTrip() time.Duration
 	ListAdjacentNodes() (successors, predecessors []hostid.Node)
@@ -130,6 +131,9 @@ type Verifier struct {
 	// voterReachedAt holds when each voter, or other target of askMajority, had a replica that the local one includes.
 	voterReachedAt  map[hostid.Node]time.Duration
 	majorityQueryID uint64
+	// lacksSource holds the LacksSource of each partial peer's latest answer.
+	lacksSource    map[hostid.Node]bool
+	partialQueryID uint64
 	// operatorValidityEnd, unless 0, is the loop time until which an operator's confirmation replaces a majority.
 	operatorValidityEnd time.Duration
 	// wasRefused means that a running peer has refused this process, or an unconfirmed witness, at some time.
@@ -325,6 +329,7 @@ func (v *Verifier) updatePhase() {
 	if v.progress.Phase != Confirmed && len(v.overlay.Neighbors()) > 0 {
 		// No event reports a change of the adjacent members, the seeds' addresses or a witness's admission.
 		v.task.ScheduleWithin(requestInterval)
+		v.askPartialPeers()
 	}
 	switch {
 	case v.progress.Phase == Confirmed:
@@ -379,6 +384,7 @@ func (v *Verifier) setPhase(next Phase) {
 		if next == Confirmed {
 			v.progress.LatestBootMilliseconds = 0
 			v.queries.Cancel(v.majorityQueryID)
+			v.queries.Cancel(v.partialQueryID)
 			for _, known := range v.witnesses {
 				v.queries.Cancel(known.queryID)
 			}

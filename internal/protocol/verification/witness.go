@@ -72,7 +72,7 @@ func (v *Verifier) isWitnessed() bool {
 	switch otherSites := v.collectOtherMemberSites(); {
 	case len(members) > 0:
 		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
-	case len(otherSites) > 0 || v.state.Genesis() == nil:
+	case !v.areAllWithoutSource(otherSites) || v.state.Genesis() == nil:
 		return false
 	// The disk may predate the second member, which then dials this host.
 	case v.hasSeeds:

@@ -34,6 +34,7 @@ var siteByNode = map[hostid.Node]string{2: "a", 3: "a", 4: "b", 5: "b", 9: "b"}
 
 func (o *mockOverlay) Subscribe(messaging.Observer) {}
 func (o *mockOverlay) Neighbors() []messaging.Peer  { return o.neighbors }
+func (o *mockOverlay) HasWholeSource() bool         { return false }
 func (o *mockOverlay) HasUnlistedSeed() bool        { return false }
 func (o *mockOverlay) ListAdjacentNodes() (successors, predecessors []hostid.Node) {
 	return o.successors, o.predecessors

@@ -6,6 +6,7 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 )
 
@@ -39,6 +40,18 @@ func (r *Replicator) FetchSiteFirst(handleSiteTables func()) {
 // ResumeFetch fetches the rest of the replica now, if that is deferred.
 func (r *Replicator) ResumeFetch() { r.fetcher.endDeferral() }
 
+// HasWholeSource reports whether a neighbor is confirmed and has a whole replica.
+func (r *Replicator) HasWholeSource() bool {
+	return slices.ContainsFunc(r.links.gossipPeers, func(l *peerLink) bool { return l.PeerCluster != 0 && l.IsPeerConfirmed && !l.IsPeerPartial })
+}
+
+// IsUnconfirmedSource reports whether node is a neighbor that has a whole replica, but is not confirmed.
+func (r *Replicator) IsUnconfirmedSource(node hostid.Node) bool {
+	return slices.ContainsFunc(r.links.gossipPeers, func(l *peerLink) bool {
+		return l.Peer.Node == node && l.PeerCluster != 0 && !l.IsPeerConfirmed && !l.IsPeerPartial
+	})
+}
+
 // AnnounceWholeReplica follows the end of replica.Replica.IsPartial. No earlier summary has synchronized a peer.
 func (r *Replicator) AnnounceWholeReplica() {
 	for _, l := range r.links.gossipPeers {
@@ -67,8 +80,10 @@ func (p *pusher) sendConfirmation(l *peerLink) {
 
 // isWholeSource reports whether the replica of the peer of l synchronizes this host. A partial host that
 // runs confirmed would otherwise fetch the ring of an old disk, and then witness that same disk.
+// A daemon of an earlier cluster version does not announce its confirmation.
 func (p *puller) isWholeSource(l *peerLink) bool {
-	return !l.IsPeerPartial && (l.IsPeerConfirmed || !p.State.IsPartial() || !p.Boot.IsConfirmed())
+	isWhole := p.State.Genesis() != nil && !p.State.IsPartial()
+	return !l.IsPeerPartial && (l.IsPeerConfirmed || isWhole || !p.Boot.IsConfirmed() || !l.PeerVersion.Supports(replica.FeatureEarlyAdmission))
 }
 
 func (f *epochFetcher) endDeferral() {

@@ -80,6 +80,8 @@ type Link struct {
 	sentPreamble Preamble
 	// receivedPreamble is nil once it is stored.
 	receivedPreamble *Preamble
+	// PeerVersion is the cluster version of the last preamble.
+	PeerVersion replica.Version
 	// IsPeerPartial is the IsPartial of the last preamble. IsPeerConfirmed follows the hello and SendConfirmation.
 	IsPeerPartial, IsPeerConfirmed bool
 	// HasOutdatedBoot means that this host has been confirmed since the link opened, and has not said so.

@@ -57,8 +57,7 @@ func (t *Table) ListLivePeers() (peers []messaging.LivePeer) {
 			// No later attempt of this dialer can be told from its first, because its endpoint is unknown.
 			peers = append(peers, messaging.LivePeer{Endpoint: l.endpoint, State: messaging.PeerStalled})
 		case l.Purpose.IsGossip() && l.IsPeerPartial:
-			// It answers only once it has fetched the replica of a confirmed host, which may have to be this one.
-			peers = append(peers, messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerStalled})
+			peers = append(peers, messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerPartial})
 		case l.Purpose.IsGossip() && (l.IsAccepted || l.IsUp) && !hasFailed:
 			peers = append(peers, messaging.LivePeer{Node: l.Peer.Node, Endpoint: l.endpoint, State: messaging.PeerConnecting})
 		}

@@ -77,7 +77,7 @@ func (t *Table) handlePreamble(l *Link, body *Preamble) error {
 	if err := t.CheckCluster(l.Peer.Name, body.Cluster); err != nil {
 		return err
 	}
-	l.PeerCluster, l.IsPeerPartial, l.receivedPreamble = body.Cluster, body.IsPartial, body
+	l.PeerCluster, l.PeerVersion, l.IsPeerPartial, l.receivedPreamble = body.Cluster, body.Version, body.IsPartial, body
 	l.IsPeerConfirmed = l.IsPeerConfirmed || body.IsConfirmed
 	return l.storePreamble(t.State)
 }

@@ -111,8 +111,9 @@ func allocateAfterAbandonedIdentity(d *transferDriver) *host {
 	id := hostid.ID{Domain: first.Domain, Epoch: first.Number, Node: joiner.Node.Peer().Node}
 	d.RunFor(100 * time.Millisecond)
 	stalledNumber++
-	d.a[0].Crash() // Ends its back-off.
-	d.a[0].Start()
+	coordinator := d.FindHost(first.Voters[0].Node)
+	coordinator.Crash() // Ends its back-off.
+	coordinator.Start()
 	d.waitUntil("the joiner has its row", func() bool { return getEpoch(joiner, id).FindMember(id) != nil })
 	d.RunFor(100 * time.Millisecond)
 	joiner.CrashKeeping(0)

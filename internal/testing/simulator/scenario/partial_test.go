@@ -13,7 +13,6 @@ import (
 	"ringlet/internal/protocol/verification"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -123,29 +122,69 @@ func TestPartialHostSynchronizesNoPeer(t *testing.T) {
 	})
 }
 
-// The image lacks a move. The joiner has never seen its record, and can fetch only the image's ring.
+// restoreBesidePartialHost boots an image that lacks a move, cut off together with a joiner that has never seen its record.
+func (s *script) restoreBesidePartialHost(restored, recipient *host) (joiner *host) {
+	image := restored.Disk.CopyImage()
+	s.NoError(recipient.Claim(selectSpan(restored, 0).First).Wait().Err)
+	restored.CutPower()
+	joiner = s.addPartialHost()
+	// The members need each other's answers to repair their tree.
+	s.answerQueries()
+	joiner.IgnoreAnswers()
+	s.NoError(joiner.AllocateNext().Wait().Err)
+	s.waitForState(joiner, joiner.ID(), epoch.Active)
+	s.RunFor(time.Second)
+	s.Isolate(joiner, restored)
+	joiner.AnswerQueries()
+	s.SetSeeds(joiner)
+	restored.RestoreDisk(image)
+	restored.ExcludeFromLedger() // It serves provisionally.
+	return joiner
+}
+
+// The joiner can fetch only the image's ring.
 func TestPartialHostConfirmsNoOldDisk(t *testing.T) {
 	runWithLargeSites(t, simulator.Options{}, func(s *script, _, b []*host) {
 		restored := b[3]
-		image := restored.Disk.CopyImage()
-		s.NoError(b[0].Claim(selectSpan(restored, 0).First).Wait().Err)
-		restored.CutPower()
-		joiner := s.addPartialHost()
-		// The members need each other's answers to repair their tree.
-		s.answerQueries()
-		joiner.IgnoreAnswers()
-		s.NoError(joiner.AllocateNext().Wait().Err)
-		s.waitForState(joiner, joiner.ID(), epoch.Active)
-		s.RunFor(time.Second)
-		s.Isolate(joiner, restored)
-		joiner.AnswerQueries()
-		s.SetSeeds(joiner)
-		restored.RestoreDisk(image)
-		restored.ExcludeFromLedger() // It serves provisionally.
+		joiner := s.restoreBesidePartialHost(restored, b[0])
 		s.RunFor(promisedTimeout)
 		s.False(lacksOwners(joiner))
 		s.NotEqual(verification.Confirmed, restored.Node.Verifier.Progress().Phase)
 		s.True(joiner.Node.Replica.IsPartial())
+	})
+}
+
+// A host of a new site fetches all tables at once, from the image or from the partial host.
+func TestJoinerWithoutAWholeSourceCompletesNoPartialReplica(t *testing.T) {
+	for _, isImageFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("isImageFirst=", isImageFirst), func(t *testing.T) {
+			runWithLargeSites(t, simulator.Options{}, func(s *script, _, b []*host) {
+				restored := b[3]
+				partial := s.restoreBesidePartialHost(restored, b[0])
+				s.SetSeeds(partial)
+				if isImageFirst {
+					s.SetSeeds(restored, partial)
+				}
+				joiner := s.AddHost("c")
+				s.ReplaceCuts(func() { s.Isolate(partial, restored, joiner) })
+				s.RunFor(promisedTimeout)
+				s.NotEqual(verification.Confirmed, restored.Node.Verifier.Progress().Phase)
+				s.True(partial.Node.Replica.IsPartial())
+			})
+		})
+	}
+}
+
+func TestJoinerIsAdmittedAlthoughItsSeedIsUnconfirmed(t *testing.T) {
+	runScript(t, simulator.Options{}, func(s *script) {
+		members := s.AddHosts("a", 5)
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		s.Partition(members[:1], members[1:])
+		members[0].Reboot()
+		s.SetSeeds(members[0])
+		joiner := s.AddHost("a")
+		s.True(s.RunUntil(10*time.Second, joiner.IsServing))
 	})
 }
 
@@ -180,13 +219,44 @@ func TestRebootedHostIsConfirmedBesideOnlyAPartialMember(t *testing.T) {
 		s.waitUntil("the joiner has a row", func() bool { return len(founder.Node.Replica.Epochs()[0].Members) == 2 })
 		s.True(joiner.Node.Replica.IsPartial())
 		founder.Reboot()
-		var violation error
-		if !s.RunUntil(2*time.Minute, founder.Node.Verifier.IsConfirmed) {
-			violation = fmt.Errorf("the founder is unconfirmed, and the joiner's IsPartial is %t", joiner.Node.Replica.IsPartial())
-		}
-		knownbug.ExpectFailure(t, "N635", violation, "unconfirmed, and the joiner's IsPartial is true")
-		s.NoError(founder.ConfirmState().Wait().Err)
+		s.True(s.RunUntil(verification.RelayTimeout+time.Second, founder.Node.Verifier.IsConfirmed))
 		s.requireRecovery()
 		s.False(joiner.Node.Replica.IsPartial())
+	})
+}
+
+// The image predates the partial member, whose tables prove it stale.
+func TestImageIsStaleBesideOnlyAPartialMember(t *testing.T) {
+	runScript(t, simulator.Options{LargeSiteMemberCount: 1}, func(s *script) {
+		founder := s.AddHost("a")
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		image := founder.Disk.CopyImage()
+		joiner := s.addPartialHost()
+		s.waitUntil("the joiner has its row", func() bool { return len(joiner.Node.Replica.Epochs()[0].Members) == 2 })
+		s.True(joiner.Node.Replica.IsPartial())
+		founder.RestoreOldDisk(image)
+		s.False(s.RunUntil(time.Minute, founder.IsServing))
+		s.NotNil(founder.Successor)
+	})
+}
+
+func TestRebootedHostServesBesideAPartialPeerOnlyIfThatLacksASource(t *testing.T) {
+	runWithLargeSites(t, simulator.Options{}, func(s *script, a, b []*host) {
+		rebooted := b[3]
+		rebooted.CutPower()
+		joiner := s.addPartialHost()
+		s.answerQueries()
+		joiner.IgnoreAnswers()
+		s.NoError(joiner.AllocateNext().Wait().Err)
+		s.waitForState(joiner, joiner.ID(), epoch.Active)
+		s.Partition([]*host{rebooted}, append(a, b[:3]...))
+		rebooted.Config.Seeds = []string{joiner.Config.Endpoint}
+		rebooted.Start()
+		s.False(s.RunUntil(3*verification.PeerTimeout, rebooted.IsServing))
+		s.ReplaceCuts(func() { s.Isolate(joiner, rebooted) })
+		joiner.AnswerQueries()
+		s.True(s.RunUntil(promisedTimeout, rebooted.IsServing))
+		s.True(joiner.Node.Replica.IsPartial())
 	})
 }
