@@ -28,10 +28,20 @@ The first version let the host coalesce a new grant with its deferred addresses.
 
 **Rejected.** Counting every witness without a recent wave as busy: an idle fleet has no waves, so each fast boot would refuse starts for 5 s, and later records would still be missed. Deferring after every boot: most containers would lose their former addresses.
 
-**What remains.** The host uses a deferred address for a static request, or if no peer has another. The host defers nothing for a late record of an active member once a round has noticed its downtime. The first two are forms of [K4](k4-unseen-grant.md), whose proof covers them. The third could end if every boot deferred, which was rejected above. The deferral first ended on a timer ([N596](n596-deferral-ends-before-late-grant.md)).
+**What remains.** The host uses a deferred address for a static request, or if no peer has another. Both are forms of [K4](k4-unseen-grant.md), whose proof covers them. The deferral first ended on a timer ([N596](n596-deferral-ends-before-late-grant.md)).
 
-**Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is the expected failure of the remainder. No model has the deferral.
+**Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateWhileWavesAreLate`, formerly an expected failure, and `TestImageThatLacksATransferAllocatesNoDuplicateBesideIdleWitnesses`. `TestImageThatLacksATransferRefusesAClaimOfItsAddress` is K4's expected failure. No model has the deferral.
 
 **Cost.** After such a boot the first start waits for one grant, 1 ms in the simulator. For about 20 s, containers get other addresses than before their DEL, and up to 192 addresses move to the host.
 
-**The third remainder, measured.** With 40 simulated hosts and 15 s per hop, an image that booted once all had the epoch of its suspension allocated a duplicate in 3 of 10 seeds. That epoch had arrived before the grant in its checkpoint. `TestImageThatLacksATransferAllocatesNoDuplicateAfterARoundHasNoticedItsDowntime` arranges that order, and is the expected failure. A fix left to try: a suspended host merges the replicas of most voters before it uses its disk's addresses. That adds their dials to almost every reboot.
+## After a round has noticed the downtime
+
+Such a host deferred nothing. With 40 simulated hosts and 15 s per hop, an image that booted once all had the epoch of its suspension allocated a duplicate in 3 of 10 seeds. That epoch had arrived before the grant in its checkpoint.
+
+**Fix.** Before its confirmation, a suspended host merges the replicas of most voters, which have that checkpoint (`verification/checkpoint.go`). It needs none if every active member has answered. If they take over 1 s, it is confirmed without them, and defers its addresses until they answer. So the timeout selects only between two safe results.
+
+**Rejected.** Deferring during the fetch, instead of waiting for it: the starts of every boot would arrive in those milliseconds, and lose their former addresses.
+
+**Tests.** `TestImageThatLacksATransferAllocatesNoDuplicateAfterARoundHasNoticedItsDowntime`, formerly the expected failure, `TestVotersExposeTheImageOfASuspendedHost` and `TestSuspendedHostDefersAddressesOnlyUntilTheVotersAnswer`. The mutations are `suspended-host-skips-the-checkpoint` and `missing-checkpoint-defers-nothing`. They are simulated, and no model has this rule.
+
+**Cost.** Almost every reboot dials up to 21 voters, as one after a long downtime already did. Among 30 simulated hosts it served 4.5 ms after the daemon's start. A host that reaches no majority of them serves 1 s later, and for 5 s its starts wait up to 1.5 s for other addresses.

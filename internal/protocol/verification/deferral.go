@@ -100,6 +100,9 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 		return
 	}
 	blockers, spans := newest.ListLinkedSuspended(self), d.stored.Spans
+	if confirmation.LacksCheckpoint {
+		blockers = append(blockers, listActiveMembers(newest)...)
+	}
 	// An earlier deferral keeps its addresses unless a host is known to be silent, so that their replacements still come first.
 	if len(spans) == 0 || len(blockers) > 0 || confirmation.HasNewEndpoint || confirmation.MayLackRecord {
 		// The host adopts the other ranges of its identity only after the confirmation.
@@ -129,10 +132,12 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	d.stored.Spans, d.stored.Blockers, d.stored.MayBeClone = spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint
 	if confirmation.MayLackRecord && len(blockers) > 0 {
 		d.stored.ProofEpoch, d.stored.ProofDomain = newest.Number+proofRoundCount, newest.Domain
+	} else if confirmation.LacksCheckpoint && (d.stored.ProofEpoch < newest.Number || d.stored.ProofDomain != newest.Domain) {
+		d.stored.ProofEpoch, d.stored.ProofDomain = newest.Number, newest.Domain
 	}
 	d.saveDeferral()
 	d.applyDeferral()
-	if confirmation.HasNewEndpoint || confirmation.MayLackRecord || d.grantTask.IsScheduled() {
+	if confirmation.HasNewEndpoint || confirmation.MayLackRecord || confirmation.LacksCheckpoint || d.grantTask.IsScheduled() {
 		d.awaitGrants()
 	}
 }

@@ -134,6 +134,7 @@ type Verifier struct {
 	// lacksSource holds the LacksSource of each partial peer's latest answer.
 	lacksSource    map[hostid.Node]bool
 	partialQueryID uint64
+	checkpoint     checkpointFetch
 	// operatorValidityEnd, unless 0, is the loop time until which an operator's confirmation replaces a majority.
 	operatorValidityEnd time.Duration
 	// wasRefused means that a running peer has refused this process, or an unconfirmed witness, at some time.
@@ -225,6 +226,8 @@ type Confirmation struct {
 	LacksVoterQuorum bool
 	// MayLackRecord means that the record of the last transfer before the boot may still be on its way to the witnesses.
 	MayLackRecord bool
+	// LacksCheckpoint means that the host is suspended, and that most voters have not supplied the checkpoint of that round.
+	LacksCheckpoint bool
 	// Witnesses lists the hosts that have answered, and so hold no grant that the disk lacks.
 	Witnesses []hostid.Node
 }
@@ -237,6 +240,7 @@ func (v *Verifier) DescribeConfirmation() Confirmation {
 	hasNewEndpoint := v.formerEndpoint != "" && (v.isAlias == nil || !v.isAlias(v.formerEndpoint))
 	confirmation := Confirmation{HasNewEndpoint: hasNewEndpoint, LacksVoterQuorum: !v.hasQuorumWithout(v.self.Node)}
 	confirmation.MayLackRecord = v.hasRunningSite() && v.measureUptime() < MaxSpreadDuration
+	confirmation.LacksCheckpoint = v.checkpoint.cancel != nil && !v.checkpoint.isComplete
 	for _, known := range v.witnesses {
 		if known.hasAnswered {
 			confirmation.Witnesses = append(confirmation.Witnesses, known.node)
@@ -334,7 +338,7 @@ func (v *Verifier) updatePhase() {
 	switch {
 	case v.progress.Phase == Confirmed:
 	case !v.awaitsProbe() && v.isWitnessed():
-		if v.hasNewestCount() {
+		if v.hasNewestCount() && !v.awaitsCheckpoint() {
 			v.setPhase(Confirmed)
 		}
 	case v.progress.Phase == Provisional && v.wasRefused:
@@ -385,6 +389,9 @@ func (v *Verifier) setPhase(next Phase) {
 			v.progress.LatestBootMilliseconds = 0
 			v.queries.Cancel(v.majorityQueryID)
 			v.queries.Cancel(v.partialQueryID)
+			if v.checkpoint.cancel != nil {
+				v.checkpoint.cancel()
+			}
 			for _, known := range v.witnesses {
 				v.queries.Cancel(known.queryID)
 			}
