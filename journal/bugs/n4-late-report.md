@@ -22,7 +22,7 @@ A machine that was reinstalled after over 8,192 further departures from its site
 
 **Cost.** 8 bytes per departure in the memory and the state file of each host that has been an archiver, and in one transfer to each new one: 3.5 MB a year at 50 departures an hour. With that many entries, an epoch with a departure takes an archiver 3.2 ms more (`BenchmarkMachineArchive`). A reused ID costs one round in each hub.
 
-**What remains.** The archive cannot hold what no host has recorded: departures before cluster version 4, and those that a history had overwritten before version 6. It is also lost if every archiver is destroyed at once. For an ID without a record, every host has the same inputs whether the report means a former installation or the silent member. P11 requires a reclaim in the second case, so it happens in the first too.
+**What remains.** The archive cannot hold what no host has recorded: departures before cluster version 4, and those that a history had overwritten before version 6. It is also lost if every archiver is destroyed at once. For an ID without a record, every host has the same inputs whether the report means a former installation or the silent member. P11 requires a reclaim in the second case, so it happens in the first too. `TestLateReportIsNoEvidenceAfterDeparturesBelowVersion6` is the expected failure.
 
 **Rejected.** An experiment removed the bound of the history. An epoch then had 0.9 MB after 100,000 departures, and 4.0 MB after the 438,000 of one year, which exceeds the 3 MiB of a message. Finding the shared IDs took 39 ms instead of 0.8 ms.
 

@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -77,15 +80,40 @@ func TestHubsArchiveTheFormerMachinesOfASpoke(t *testing.T) {
 	requireSurvivesLateReport(t, cluster, departed)
 }
 
-func requireSurvivesLateReport(t *testing.T, cluster *simulator.Cluster, departed *simulator.Host) {
+// No host has a record of the departure, so the report equals a true one about the silent member.
+func TestLateReportIsNoEvidenceAfterDeparturesBelowVersion6(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true, FoundingVersion: replica.Version5}, 5)
+	departed := sites[0][4]
+	require.NoError(t, departed.Leave().Wait().Err)
+	cluster.RunFor(time.Minute)
+	recordDepartures(t, cluster, sites[0][0])
+	require.NoError(t, sites[0][0].RaiseVersion().Wait().Err)
+	reinstalled := reportAfterReinstallation(cluster, departed)
+	reinstalled.ExcludeFromLedger()
+	cluster.RunFor(time.Minute)
+	var violation error
+	if getEpoch(sites[0][0]).IsFencedOrRetired(reinstalled.ID()) {
+		violation = errors.New("a running host was reclaimed")
+	}
+	knownbug.ExpectFailure(t, "N4", violation, "a running host was reclaimed")
+}
+
+// reportAfterReinstallation cuts the new installation off, and lets the hook report its machine ID.
+func reportAfterReinstallation(cluster *simulator.Cluster, departed *simulator.Host) (reinstalled *simulator.Host) {
 	if last := cluster.Hosts[len(cluster.Hosts)-1]; last != departed {
 		departed.Config.Seeds = []string{last.Config.Endpoint}
 	}
-	reinstalled := departed.Reinstall()
+	reinstalled = departed.Reinstall()
 	cluster.RunFor(time.Minute)
-	id := reinstalled.ID()
 	cluster.Isolate(reinstalled)
 	cluster.ReportedMachineIDs[departed.Config.MachineID] = true
+	return reinstalled
+}
+
+func requireSurvivesLateReport(t *testing.T, cluster *simulator.Cluster, departed *simulator.Host) {
+	reinstalled := reportAfterReinstallation(cluster, departed)
+	id := reinstalled.ID()
 	cluster.RunFor(time.Minute)
 	for _, host := range cluster.Hosts {
 		if host.IsRunning() && host != reinstalled {
