@@ -169,9 +169,10 @@ func (s *seedLinks) dialSeeds(current *maintenanceRun, dialCount int, recheckInt
 
 // joinOnContact dials back a compatible member whose own dial opens no link,
 // because it is a probe or expects the previous host of this endpoint. A genesis
-// does not end that need: a crash can keep it and lose the member tables.
+// does not end that need: a crash can keep it and lose the member tables, and a partial replica may name no running host.
 func (s *seedLinks) joinOnContact(request *link.Hello) {
-	if s.State.CountMembers() > 0 || request.Cluster == 0 {
+	hasOtherPath := s.State.CountMembers() > 0 && (!s.State.IsPartial() || len(s.links.Gossip) > 0)
+	if hasOtherPath || request.Cluster == 0 {
 		return
 	}
 	if !s.contact.isDialing {

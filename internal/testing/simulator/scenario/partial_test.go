@@ -260,3 +260,32 @@ func TestRebootedHostServesBesideAPartialPeerOnlyIfThatLacksASource(t *testing.T
 		s.True(joiner.Node.Replica.IsPartial())
 	})
 }
+
+// Neither the tables of its own site nor its seeds name another running host, so only the members' probes can find it.
+func TestPartialHostWithoutALinkDialsBackAMember(t *testing.T) {
+	runScript(t, simulator.Options{LargeSiteMemberCount: 1}, func(s *script) {
+		seeds := s.AddHosts("a", 2)
+		s.AddHosts("b", 3)
+		s.SetSeeds(seeds...)
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		s.NoError(seeds[1].Leave().Wait().Err)
+		s.RunFor(settleTime)
+		reinstalled := seeds[1].Reinstall()
+		// With a row, the members would link to it.
+		s.InterceptMessage = func(message *simulator.Message) {
+			if message.From != reinstalled {
+				message.Deliver()
+			}
+		}
+		s.waitUntil("the host has member tables", func() bool { return reinstalled.IsRunning() && reinstalled.Node.Replica.Genesis() != nil })
+		s.Isolate(reinstalled)
+		// While a site is unreachable, the members would link to its seeds.
+		s.NoError(seeds[0].Leave().Wait().Err)
+		seeds[0].Destroy()
+		s.RunFor(promisedTimeout)
+		s.Len(reinstalled.Node.Replica.Epochs(), 1)
+		s.Heal()
+		s.waitUntil("the host has the ring", func() bool { return !reinstalled.Node.Replica.IsPartial() })
+	})
+}
