@@ -27,6 +27,7 @@ func (v *Verifier) awaitsCheckpoint() bool {
 		if index < 0 {
 			return false
 		}
+		v.environment.Counters.Increment("verification.checkpoint_requested")
 		fetch.startedAt = v.clock.Now()
 		fetch.cancel = v.FetchVoterReplicas(v.state.Epochs()[index].Voters, func() {
 			fetch.isComplete = true

@@ -55,8 +55,11 @@ func TestImageThatLacksATransferAllocatesNoDuplicateAfterARoundHasNoticedItsDown
 func TestVotersExposeTheImageOfASuspendedHost(t *testing.T) {
 	t.Parallel()
 	cluster, donor, _, voters := restoreSuspendedDonor(t)
+	// The voters have no gossip link to the donor until it has enough witnesses.
 	cluster.Partition([]*simulator.Host{donor}, voters)
-	cluster.AfterFunc(verification.WitnessTimeout/4, cluster.Heal)
+	cluster.RunUntil(verification.PeerTimeout, func() bool { return donor.IsServing() || donor.Counters["verification.checkpoint_requested"] > 0 })
+	require.False(t, donor.IsServing())
+	cluster.Heal()
 	requireStaleBeforeServing(t, cluster, donor)
 }
 
