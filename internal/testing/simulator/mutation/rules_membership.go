@@ -56,7 +56,7 @@ var membershipMutations = []Mutation{
 	removeTestedRule("publish-locked-claim", Test{"internal/protocol/ownership", "TestClaimInALockedRange"},
 		Edit{"protocol/ownership/publish.go", " && !o.isLocked(record.Register)", ""}),
 	removeTestedRule("genesis-ends-contacts", Test{"internal/testing/simulator/scenario", "TestSeedWithOnlyAGenesis"},
-		Edit{"protocol/overlay/topology/seeds.go", "s.State.CountMembers() > 0 ||", "s.GetCluster() != 0 ||"}),
+		Edit{"protocol/overlay/topology/seeds.go", "s.State.CountMembers() > 0 && (!s.State.IsPartial() || len(s.links.Gossip) > 0)", "s.GetCluster() != 0"}),
 	removeRule("decide-export-that-its-author-lacks",
 		Edit{"protocol/membership/reportedexports.go", "if message.HasExportTokens {", "if false {"}),
 	removeRule("omit-pending-export",
