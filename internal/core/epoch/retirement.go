@@ -38,6 +38,7 @@ func (e *Epoch) removeRetired(previous *Epoch) {
 		}
 	}
 	e.Members = slices.DeleteFunc(e.Members, func(member *Member) bool { return isRetired[member] })
+	e.InheritPeakMemberCount(previous)
 }
 
 // canRetire reports whether all of a linked set was already fenced in the polled

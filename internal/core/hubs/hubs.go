@@ -35,24 +35,36 @@ type Layout struct {
 
 // ComputeLayout divides the sites of epochs. Its cost does not depend on the number of members.
 func ComputeLayout(epochs []*epoch.Epoch) *Layout {
-	counts := make(map[string]int, len(epochs))
+	counts, peakCounts := make(map[string]int, len(epochs)), make(map[string]int, len(epochs))
 	for _, newest := range epochs {
 		if len(newest.Members) > 0 {
 			counts[newest.Site] += len(newest.Members)
 		}
-	}
-	largestCount := 0
-	for _, count := range counts {
-		largestCount = max(largestCount, count)
+		peakCounts[newest.Site] = max(peakCounts[newest.Site], counts[newest.Site], newest.GetPeakMemberCount())
 	}
 	layout := &Layout{memberCounts: counts, Spokes: slices.Sorted(maps.Keys(counts))}
+	// A small site gains no path to the other spokes when its hubs shrink, so it must grow to become a hub.
+	largestCount := findLargestCount(layout.Spokes, peakCounts)
 	candidates := slices.DeleteFunc(slices.Clone(layout.Spokes), func(site string) bool {
-		return selectRatio(counts[site])*counts[site] <= largestCount
+		return layout.IsSmall(site) && isOutnumbered(peakCounts[site], largestCount)
 	})
+	largestCount = findLargestCount(candidates, counts)
+	candidates = slices.DeleteFunc(candidates, func(site string) bool { return isOutnumbered(counts[site], largestCount) })
 	slices.SortStableFunc(candidates, func(first, second string) int { return cmp.Compare(counts[second], counts[first]) })
 	layout.Hubs = slices.Sorted(slices.Values(candidates[:min(len(candidates), MaxCount)]))
 	layout.Spokes = slices.DeleteFunc(layout.Spokes, layout.IsHub)
 	return layout
+}
+
+func findLargestCount(sites []string, counts map[string]int) (largestCount int) {
+	for _, site := range sites {
+		largestCount = max(largestCount, counts[site])
+	}
+	return largestCount
+}
+
+func isOutnumbered(memberCount, largestCount int) bool {
+	return selectRatio(memberCount)*memberCount <= largestCount
 }
 
 func selectRatio(memberCount int) int {

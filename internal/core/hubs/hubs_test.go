@@ -10,12 +10,13 @@ import (
 	"ringlet/internal/core/epoch"
 )
 
-func buildLayout(siteSizes ...int) *Layout {
-	var epochs []*epoch.Epoch
+func buildLayout(siteSizes ...int) *Layout { return ComputeLayout(buildEpochs(siteSizes...)) }
+
+func buildEpochs(siteSizes ...int) (epochs []*epoch.Epoch) {
 	for index, size := range siteSizes {
 		epochs = append(epochs, &epoch.Epoch{Site: fmt.Sprintf("s%03d", index), Members: make([]*epoch.Member, size)})
 	}
-	return ComputeLayout(epochs)
+	return epochs
 }
 
 func TestHubsAreTheLargestSites(t *testing.T) {
@@ -37,6 +38,26 @@ func TestHubsAreTheLargestSites(t *testing.T) {
 		for index := range test.siteSizes {
 			assert.Equal(t, index < test.hubCount, layout.IsHub(fmt.Sprintf("s%03d", index)), "site %d of %v", index, test.siteSizes)
 		}
+	}
+}
+
+func TestSmallSitesStaySpokesWhileTheirHubsShrink(t *testing.T) {
+	for _, test := range []struct {
+		peakSizes, siteSizes []int
+		expectedHubs         []string
+	}{
+		{[]int{6, 2, 2}, []int{3, 2, 2}, []string{"s000"}},
+		{[]int{60, 16, 3}, []int{1, 16, 3}, []string{"s000"}},
+		{[]int{100, 100, 90, 2}, []int{5, 5, 5, 2}, []string{"s000", "s001", "s002"}},
+		{[]int{100, 100, 2}, []int{100, 5, 2}, []string{"s000"}},
+		{[]int{6, 2, 2}, []int{3, 3, 2}, []string{"s000", "s001"}},
+		{[]int{6, 2, 2}, []int{0, 2, 2}, []string{"s001", "s002"}},
+	} {
+		epochs := buildEpochs(test.siteSizes...)
+		for _, newest := range epochs {
+			newest.InheritPeakMemberCount(buildEpochs(test.peakSizes...)...)
+		}
+		assert.Equal(t, test.expectedHubs, ComputeLayout(epochs).Hubs, "%v after %v", test.siteSizes, test.peakSizes)
 	}
 }
 

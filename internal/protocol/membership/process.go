@@ -62,6 +62,7 @@ func (p *process) storeDecidedEpoch(next *epoch.Epoch) error {
 // storeFirstEpoch stores the first epoch of a domain that this host founds for a site's joiners. The
 // domain is open under the host's closures. It starts released, because all its members will have them.
 func (p *process) storeFirstEpoch(first *epoch.Epoch) error {
+	first.InheritPeakMemberCount(p.replica.AllEpochs()...)
 	closures := p.replica.Closures()
 	first.Closure = epoch.ClosureProgress{Count: closures.Count(), ReleasedCount: closures.Count()}
 	if err := p.replica.StoreClosures(closures.AddOpenDomain(first.Domain), replica.Local); err != nil {

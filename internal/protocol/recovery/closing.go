@@ -152,6 +152,7 @@ func (s *step) foundCandidate(closure epoch.Closure) error {
 	}
 	voter := hostid.ID{Domain: closure.Candidate, Epoch: epoch.FounderEpoch + 1, Node: s.self.Node}
 	first := epoch.NewFirst(closure.Candidate, s.self.Site, nil, []hostid.ID{voter})
+	first.InheritPeakMemberCount(s.replica.AllEpochs()...)
 	first.Closure.Count = s.replica.Closures().Count()
 	return s.replica.StoreEpoch(first, replica.Local)
 }

@@ -1,17 +1,15 @@
 package scenario
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-// The campaign connects its depots in this state, as the manual asks of an operator.
+// N451. The depots do not reach each other, and end with over a third of the hub's members.
 func TestDepotsComeToRestAfterTheirHubHasShrunk(t *testing.T) {
 	cluster := simulator.NewForTest(t, simulator.Options{Seed: 1})
 	hub := cluster.AddHosts("a", 6)
@@ -26,9 +24,5 @@ func TestDepotsComeToRestAfterTheirHubHasShrunk(t *testing.T) {
 		leaver.Destroy()
 	}
 	cluster.RequireConvergence(30 * time.Second)
-	var violation error
-	if !cluster.WaitForQuiescence(10 * time.Minute) {
-		violation = errors.New("an idle cluster still sends frames")
-	}
-	knownbug.ExpectFailure(t, "N451", violation, "still sends frames")
+	require.True(t, cluster.WaitForQuiescence(10*time.Minute))
 }
