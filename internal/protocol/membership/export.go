@@ -38,6 +38,8 @@ type exporter struct {
 	latency, completedAt time.Duration
 	// relayIndex selects the voter that relays the exports. A timeout advances it, and a completed export restores its own.
 	relayIndex int
+	// timedOutAt is when an attempt last timed out.
+	timedOutAt time.Duration
 }
 
 type pendingExport struct {
@@ -118,7 +120,10 @@ func (e *exporter) sendDueExports() {
 		e.countEvent("export_relayed_again")
 		e.relayIndex++
 		// All pending exports share the repetition, so that its rate does not depend on their number.
-		due = e.pending
+		due, e.timedOutAt = e.pending, now
+	} else if now > e.timedOutAt+latencyRetention && newest.Voters.Contains(e.self.Node) {
+		// A voter is its own best relay, because another may add a round trip between sites.
+		e.relayIndex = 0
 	}
 	attempt := exportAttempt{e.selectVoter(newest, e.relayIndex), e.relayIndex, now}
 	policy := backoff.Policy{Initial: e.computeExportTimeout(), Limit: maxRetryDelay}

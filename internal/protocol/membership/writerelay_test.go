@@ -1,7 +1,6 @@
 package membership_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -100,11 +98,7 @@ func TestVoterRelaysItsOwnExportsAgainAfterLostRequests(t *testing.T) {
 			require.NoError(t, call.Wait().Err)
 			require.Positive(t, countEvents(cluster, "export_relayed_again"))
 			cluster.RunFor(10 * time.Second)
-			var violation error
-			if latency := measureExport(t, donor, recipient); latency >= expectedLatency+20*time.Millisecond {
-				violation = fmt.Errorf("an export takes %s, but took %s before the lost requests", latency, expectedLatency)
-			}
-			knownbug.ExpectFailure(t, "N471", violation, "before the lost requests")
+			require.Less(t, measureExport(t, donor, recipient), expectedLatency+20*time.Millisecond)
 		})
 	}
 }
