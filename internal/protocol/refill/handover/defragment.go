@@ -28,6 +28,11 @@ const (
 	maxExportShareCount = 4
 	// recentReturnCount covers the rounds of a cycle in which two hosts exchange fragments.
 	recentReturnCount = 4 * maxBatchSize
+	// An idle host looks for fragments again once one in changeDivisor of the ring's ranges has changed. Each
+	// return can leave another host a fragment, and the last of those rounds would gain almost nothing.
+	changeDivisor = 12
+	// maxSmallRingSize is the range count up to which one return is worth a round.
+	maxSmallRingSize = 128
 )
 
 // Policy says what the host can do without.
@@ -55,14 +60,22 @@ type Defragmenter struct {
 	policy          Policy
 	timer           *roundTimer
 	scaledHostCount int
-	// polledCounts are those of the last pollActivity, and mergedOwnedCount is Counts.Owned of the last merge.
-	polledCounts     allocator.Counts
-	mergedOwnedCount int
-	lastRoundAt      time.Duration
+	// polledCounts are those of the last pollActivity.
+	polledCounts allocator.Counts
+	lastRoundAt  time.Duration
 	// credit is the number of fragments that the host's share of fleetReturnRate allows.
 	credit float64
 	// recentReturns holds up to recentReturnCount returns since the host's containers last changed.
 	recentReturns []pastReturn
+	// finishedUsage is that of the last round that has left no fragment for later, and changeCount counts the ring's changes since.
+	finishedUsage usage
+	changeCount   int
+}
+
+// usage holds the counts that a return changes on neither host.
+type usage struct {
+	createdCount            uint64
+	heldCount, unreadyCount int
 }
 
 // fragment is a span without containers, and the adjacent owner that should have it.
@@ -87,6 +100,7 @@ func NewDefragmenter(host *transfer.Host, sender *transfer.Sender, policy Policy
 	host.State.Subscribe(func(change replica.Change) {
 		// A neighbor's change can complete the other half of one of the host's CIDRs.
 		if len(change.Changed) > 0 {
+			d.changeCount += len(change.Changed)
 			d.timer.recordRingChange()
 		}
 	})
@@ -106,10 +120,10 @@ func (d *Defragmenter) pollActivity() bool {
 	return isActive
 }
 
-// mergeRanges leaves transfers whose sizes cancel out to the next round.
+// mergeRanges also publishes the pins, which can change without any count.
 func (d *Defragmenter) mergeRanges() {
-	if d.host.Allocator.Mode() == allocator.Open && d.polledCounts.Owned != d.mergedOwnedCount && d.host.Owner.Coalesce() {
-		d.mergedOwnedCount = d.polledCounts.Owned
+	if d.host.Allocator.Mode() == allocator.Open {
+		d.host.Owner.Coalesce()
 	}
 }
 
@@ -122,7 +136,15 @@ func (d *Defragmenter) runRound(waitDuration time.Duration) {
 	now, returnRate := d.host.Now(), d.computeReturnRate()
 	d.credit = min(d.credit+returnRate*min(now-d.lastRoundAt, max(waitDuration, maxRoundWait)).Seconds(), maxBatchSize)
 	d.lastRoundAt = now
-	fragments := d.selectFragments()
+	counts, rangeCount := d.host.Allocator.Counts(), d.host.State.Ring().CountRanges()
+	current := usage{counts.Created, counts.Held, counts.Free - counts.Ready}
+	var fragments []fragment
+	if current != d.finishedUsage || rangeCount <= maxSmallRingSize || changeDivisor*d.changeCount >= rangeCount {
+		var isComplete bool
+		if fragments, isComplete = d.selectFragments(); isComplete && len(fragments) <= int(d.credit) {
+			d.finishedUsage, d.changeCount = current, 0
+		}
+	}
 	if len(fragments) == 0 {
 		d.credit = min(d.credit, 1)
 		return
@@ -161,9 +183,10 @@ func (d *Defragmenter) returnFragments(fragments []fragment) {
 // It keeps half of its free addresses, and enough that it needs no refill soon.
 // Addresses in their reuse delay show recent demand, so they stay, as do
 // pinned and static ones, whose containers must be able to restart in a split.
-func (d *Defragmenter) selectFragments() (fragments []fragment) {
-	if !d.sender.CanTrade() || d.policy.IsScarce() {
-		return nil
+// isComplete is false if a fault or a lack of totals may have prevented a return.
+func (d *Defragmenter) selectFragments() (fragments []fragment, isComplete bool) {
+	if isComplete = d.sender.CanTrade() && !d.policy.IsScarce(); !isComplete {
+		return nil, false
 	}
 	space := d.host.Allocator.CopySpace()
 	movable := d.host.Allocator.FilterTransferable(space.Owned, hold.TransferAlways)
@@ -182,7 +205,11 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 				continue
 			}
 			recipient, found := findRecipient(span, drained)
-			if !found || !d.mayReturn(fragment{span, recipient}) || !d.policy.IsReachable(recipient.Domain) {
+			if !found || !d.mayReturn(fragment{span, recipient}) {
+				continue
+			}
+			if !d.policy.IsReachable(recipient.Domain) {
+				isComplete = false
 				continue
 			}
 			if !d.host.IsOwnDomain(recipient.Domain) && !d.drawExport(span.Count(), &exportableCount) {
@@ -198,7 +225,7 @@ func (d *Defragmenter) selectFragments() (fragments []fragment) {
 	if cidrs := space.Owned.ListAligned(); len(cidrs) > maxTidyCIDRCount && (len(ranges) > 1 || !space.Held.IsEmpty()) {
 		selectFrom(cidrs, d.findSiblingOwner)
 	}
-	return fragments
+	return fragments, isComplete
 }
 
 // drawExport reports whether this round may export count addresses, and subtracts them from exportableCount, the host's

@@ -1,11 +1,11 @@
 package scenario
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"ringlet/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"ringlet/internal/testing/simulator"
 )
 
@@ -33,9 +33,5 @@ func TestRingIsConstantAMinuteAfterUnevenLoad(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	countBefore := cluster.SumCounters()["refill.fragments_returned"]
 	cluster.RunFor(promisedTimeout)
-	var violation error
-	if count := cluster.SumCounters()["refill.fragments_returned"] - countBefore; count > 0 {
-		violation = fmt.Errorf("%d fragments were returned after an idle minute", count)
-	}
-	knownbug.ExpectFailure(t, "N538", violation, "fragments were returned")
+	require.Equal(t, countBefore, cluster.SumCounters()["refill.fragments_returned"], "fragments were returned after an idle minute")
 }
