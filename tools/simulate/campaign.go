@@ -56,6 +56,7 @@ func runCampaign(campaign schedule.Campaign, showsCounters bool) error {
 	}
 	fmt.Printf("%d schedules from seed %d, %d failed: %d events and %.0f virtual hours in %v\n", summary.ScheduleCount, campaign.FirstSeed,
 		len(summary.Failures), summary.StepCount, summary.VirtualTime.Hours(), time.Since(startedAt).Round(time.Second/10))
+	fmt.Printf("%d of them stalled at the known bug N218 until `recover`\n", summary.ScheduleCounts[schedule.GapStallCounter])
 	if len(summary.Failures) > 0 {
 		return errors.New("some schedules failed; `go run ./tools/simulate trace SEED` replays one")
 	}

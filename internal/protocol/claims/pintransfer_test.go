@@ -1,7 +1,6 @@
 package claims_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -120,6 +118,27 @@ func TestNoRecordIsPinnedBeforeTheRaiseToVersion6(t *testing.T) {
 	require.True(t, hasPinnedRecord(peer))
 }
 
+// N640. The ring never pauses for long enough to start a round, and the host's containers do not change.
+func TestQuietHostPublishesItsPinWhileTheRingKeepsChanging(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, FoundingVersion: replica.Version5}, 4)
+	host, importer, donor := sites[0][0], sites[0][1], sites[0][2]
+	changeRing := func(seconds int) {
+		for range seconds {
+			require.NoError(t, importer.Import(refilltest.FindLowestFree(donor)).Wait().Err)
+			cluster.RunFor(time.Second)
+		}
+	}
+	pinOwnAddress(t, cluster, host)
+	// The host then has adjacent ranges to merge.
+	for range 2 {
+		require.NoError(t, host.Import(refilltest.FindLowestFree(sites[0][3])).Wait().Err)
+	}
+	changeRing(20)
+	require.NoError(t, importer.RaiseVersion().Wait().Err)
+	changeRing(15)
+	require.True(t, hasPinnedRecord(importer))
+}
+
 func TestLastResortLeavesAPinnedAddressWhileItsOwnerHasDeferredOnes(t *testing.T) {
 	cluster, _, peer, offset := startWithReleasedClaim(t)
 	for _, host := range cluster.Hosts {
@@ -163,16 +182,13 @@ func TestBurstLeavesPinnedAddressesWhileADistantSiteHasOthers(t *testing.T) {
 	}
 }
 
-// About one seed in 40 shows the bug, so the test searches for one and survives a change of timing.
+// N633. An export for one host is on its way while the other host's last resort finds no source.
 func TestTwoBurstsLeavePinnedAddressesOnEverySeed(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(0); seed < 1000 && violation == nil; seed++ {
-		if pinned, remaining := runBurstsBesidePins(t, seed, 2); len(remaining) < len(pinned) {
-			violation = fmt.Errorf("seed %d: a burst has taken a pinned address", seed)
-		}
+	for seed := range uint64(100) {
+		pinned, remaining := runBurstsBesidePins(t, seed, 2)
+		require.ElementsMatch(t, pinned, remaining, "seed %d", seed)
 	}
-	knownbug.ExpectFailure(t, "N633", violation, "has taken a pinned address")
 }
 
 func TestGrantForAStaticRequestIsTheOnlyRecordOfItsPin(t *testing.T) {

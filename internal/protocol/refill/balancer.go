@@ -79,20 +79,21 @@ func (b *balancer) rebalanceSpace() {
 	if own.computeMeanFree() < maxReserve {
 		minClass = min(minClass, scarceClass)
 	}
-	countSurplus := func(site inventory) int {
-		return min(site.Spare[minClass], int((site.computeMeanFree()-sites.computeTargetMean(site))*float64(site.HostCount))) / linkCount
-	}
+	countSurplus := func(site inventory) int { return sites.countSurplus(site, minClass) }
 	// All roots of the site can order from a counterpart or a parent, but only linkCount from a spoke.
 	sources, sharerCount := b.matchmaker.sources, len(b.election.peers)
-	selected := cmp.Or(drawSupplier(&sources.sites, countSurplus), drawSupplier(&sources.parents, countSurplus))
+	selected := cmp.Or(drawSupplier(&sources.sites, countSurplus), drawSupplier(&sources.parents, func(inventory) int { return 1 }))
 	if selected == nil {
 		selected, sharerCount = drawSupplier(&sources.foreign, countSurplus), 1
 	}
 	if selected == nil {
 		return
 	}
-	deficit := int((target - own.computeMeanFree()) * float64(hostCount))
-	share := min(deficit/len(b.election.peers), countSurplus(selected.inventory)/sharerCount)
+	share := int((target-own.computeMeanFree())*float64(hostCount)) / max(len(b.election.peers), 1)
+	if selected.scope != scopeFleet {
+		// Only a parent knows the surplus of the other spokes.
+		share = min(share, countSurplus(selected.inventory)/sharerCount)
+	}
 	if share >= max(minRebalanceCount, 1<<minClass)/2 {
 		b.sendOrder(selected, max(share, 1<<minClass), minClass)
 	}
@@ -126,12 +127,14 @@ func (b *balancer) sendOrder(selected *source, count, minClass int) {
 	self, _ := b.host.Owner.DescribeSelf()
 	pendingCount := count
 	selected.emptyOrderCount++
-	b.matchmaker.forwardOrder(selected, order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count}, func(answer result) error {
+	sent := order{Recipient: self, Count: count, MinClass: minClass, MaxPartSize: count, IsRebalancing: b.pool == nil}
+	b.matchmaker.forwardOrder(selected, sent, func(answer result) error {
 		if pendingCount -= answer.SettledCount; pendingCount <= 0 {
 			b.busyUntil = 0
 		}
 		if !answer.Grant.IsEmpty() {
 			selected.emptyOrderCount = 0
+			b.host.Counters["refill.addresses_rebalanced"] += uint64(answer.Grant.CountAddresses())
 			b.recordPoolGrant(answer.Grant.CountAddresses())
 		}
 		return b.sender.AdoptGrant(answer.Grant)

@@ -221,9 +221,13 @@ func (d *demand) CountRetained() int {
 // countWithheld returns the part of freeCount that not even an urgent order can take, so that the
 // host's next starts do not wait. Repeated orders can still take all addresses of an idle host.
 func (d *demand) countWithheld(freeCount int) int {
+	return max(d.countWithheldForBurst(), min(freeCount/2, int(d.estimateMeanFree()/4), maxWithheldCount))
+}
+
+// countWithheldForBurst is the part of countWithheld that the host keeps from an exhaustive order too.
+func (d *demand) countWithheldForBurst() int {
 	// A host that withheld more than its urgent watermark could starve one that bursts beside it.
-	burstCount := max(d.rates.predictCount(minOrderInterval), min(d.rates.predictUrgentCount(), d.computeLowWatermark()/2))
-	return max(burstCount, min(freeCount/2, int(d.estimateMeanFree()/4), maxWithheldCount))
+	return max(d.rates.predictCount(minOrderInterval), min(d.rates.predictUrgentCount(), d.computeLowWatermark()/2))
 }
 
 // computeExtraCount returns how far above the low watermark an order aims. Few

@@ -25,6 +25,8 @@ type donor struct {
 	handleReserveTaken func(isLast bool)
 	// handleTransferEnd runs also if a stalled export is dropped, which changes no free count.
 	handleTransferEnd func()
+	// hasWaiters reports whether a local request waits for any address.
+	hasWaiters func() bool
 	// availableSince is since when every inventory has had available addresses, or env.DistantFuture.
 	availableSince time.Duration
 	// ownedWords is a buffer for countSpace.
@@ -56,6 +58,10 @@ func (d *donor) copySpace(spans []block.Span) allocator.Space {
 			free.And(&allowed.Bitmap)
 		}
 		space.Gated.And(&allowed.Bitmap)
+	}
+	if d.hasWaiters() {
+		// Those requests need the pinned addresses as soon as any other host would.
+		space.Pinned.Clear()
 	}
 	if !space.Deferred.IsEmpty() {
 		d.selectDeferredOrOthers(&space)
@@ -162,6 +168,9 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 	spareCount, urgentCount := current.Spare[0], current.LastResortCount
 	if !received.IsLastResort {
 		urgentCount = current.AvailableCount
+		if received.IsExhaustive {
+			urgentCount = max(urgentCount, current.LastResortCount-space.Pinned.Count()-d.demand.countWithheldForBurst())
+		}
 		space.Pinned.Clear()
 	}
 	if len(received.Spans) > 0 {

@@ -1,7 +1,6 @@
 package refill_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -139,12 +137,26 @@ func TestRebalancingEndsWithoutDemand(t *testing.T) {
 	for _, depot := range depots {
 		require.Equal(t, allocationCount, depot.AllocateMany(allocationCount))
 	}
+	period := cluster.BeginIdlePeriod()
 	cluster.RunFor(time.Minute)
-	computeDigest := func() any { return depots[0].Node.Replica.Ring().Digest() }
-	idleDigest := computeDigest()
-	var violation error
-	if cluster.PollUntil(time.Minute, func() bool { return computeDigest() != idleDigest }) {
-		violation = errors.New("addresses change their owner in the second idle minute")
-	}
-	knownbug.ExpectFailure(t, "N459", violation, "in the second idle minute")
+	grantCount := cluster.SumCounters()["refill.grants_sent"]
+	require.True(t, period.WaitForRest(time.Minute))
+	require.Equal(t, grantCount, cluster.SumCounters()["refill.grants_sent"], "addresses change their owner after the first idle minute")
+}
+
+// N648. The hub's matchmakers answer, but no export of the hub can complete.
+func TestSpokeGetsAnotherSpokesAddressesWhileTheirHubLacksAQuorum(t *testing.T) {
+	t.Parallel()
+	runOnSeeds(t, 8, "10.32.0.0/22", []int{9, 3, 3}, func(t *testing.T, cluster *simulator.Cluster) {
+		cluster.RunFor(refilltest.SettleTime)
+		for _, voter := range cluster.Hosts[:5] {
+			voter.CutPower()
+		}
+		cluster.RunFor(2 * refilltest.SettleTime)
+		spoke := cluster.Hosts[12:]
+		for range int(3*computeMeanFree(spoke)) + 100 {
+			require.NoError(t, spoke[0].AllocateNext().Wait().Err)
+			cluster.RunFor(10 * time.Millisecond)
+		}
+	})
 }

@@ -15,7 +15,7 @@ type inventory struct {
 	HostCount, HeldCount, FreeCount int
 	// AvailableCount is what urgent demand can take. It excludes pinned addresses.
 	AvailableCount int
-	// SpokeFreeCount is the free count of the spokes below, each counted once. Only the status uses it.
+	// SpokeFreeCount is the free count of the spokes below, each counted once.
 	SpokeFreeCount int
 	sizeClasses
 	fallbackCounts
@@ -30,6 +30,8 @@ type fallbackCounts struct {
 	// CoveredCount is the number of active hosts whose addresses are counted. Each counts at
 	// only one of its matchmakers, so a sum shows exactly whether any host is missing.
 	CoveredCount int `cbor:"3,keyasint,omitempty"`
+	// SpokeHeldCount is SpokeFreeCount for the allocated addresses. Commit 6a547762 omits it.
+	SpokeHeldCount int `cbor:"4,keyasint,omitempty"`
 }
 
 // sizeClasses counts the addresses that any demand can take.
@@ -69,7 +71,7 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses, fallback fallb
 		counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, counts.SpokeFreeCount, classes, fallback,
 	}
 	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
-		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, counts.SpokeFreeCount),
+		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, fallback.SpokeHeldCount, counts.SpokeFreeCount),
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
@@ -79,6 +81,7 @@ func (i *inventory) addInventory(other *inventory) {
 	i.FreeCount += other.FreeCount
 	i.AvailableCount += other.AvailableCount
 	i.SpokeFreeCount += other.SpokeFreeCount
+	i.SpokeHeldCount += other.SpokeHeldCount
 	i.ForeignCount += other.ForeignCount
 	i.LastResortCount += other.LastResortCount
 	i.CoveredCount += other.CoveredCount
@@ -102,6 +105,7 @@ func (i inventory) subtractAvailable(count int) inventory {
 func (i inventory) stripOffer() inventory {
 	return inventory{
 		Domain: i.Domain, HostCount: i.HostCount, HeldCount: i.HeldCount, FreeCount: i.FreeCount, SpokeFreeCount: i.SpokeFreeCount,
+		fallbackCounts: fallbackCounts{SpokeHeldCount: i.SpokeHeldCount},
 	}
 }
 

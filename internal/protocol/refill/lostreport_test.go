@@ -12,7 +12,6 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -108,12 +107,9 @@ func TestAddressesJustReleasedInAnotherSpokeAreFoundByTheFirstFlood(t *testing.T
 }
 
 // The donor's voters are in three sites, so each export needs two round trips unless the donor is its own relay.
-// The test searches for a failing seed, so it survives a change of timing.
 func TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount = 100
-	var violation error
-	for seed := uint64(0); seed < maxSeedCount && violation == nil; seed++ {
+	for seed := range uint64(32) {
 		cluster := simulator.NewForTest(t, simulator.Options{
 			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: 50 * time.Millisecond,
 		})
@@ -139,12 +135,8 @@ func TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut(t *testing.T) {
 		releaseContainers(donor, 24)
 		cluster.RunFor(time.Minute)
 		unusedCount := cluster.CountUnusedAddresses()
-		if refusedCount := unusedCount - recipient.AllocateMany(unusedCount); refusedCount > 0 {
-			require.NoError(t, recipient.AllocateNext().Wait().Err, "a retry must succeed")
-			violation = fmt.Errorf("seed %d: %d starts were refused beside free addresses", seed, refusedCount)
-		}
+		require.Equal(t, unusedCount, recipient.AllocateMany(unusedCount), "seed %d", seed)
 	}
-	knownbug.ExpectFailure(t, "N471", violation, "refused beside free addresses")
 }
 
 // Site b orders /30s. After it has got the only ones, late copies of the reports of site a offer them again.

@@ -48,6 +48,7 @@ func newMarket(host *transfer.Host, sender *transfer.Sender, timeouts *Timeouts,
 	m.demand = &demand{host: host, sender: sender, budget: budget, election: shared.election, observedAt: host.Now()}
 	m.limit = &syncLimit{demand: m.demand, handleSyncEnd: m.scheduleUpdate}
 	m.donor = &donor{host: host, sender: sender, demand: m.demand, handleTransferEnd: m.scheduleUpdate}
+	m.donor.hasWaiters = func() bool { return m.waiters.countWaiters() > 0 }
 	m.reporter = newReporter(host, shared.matchmakerLinks, scopeHost, hostTiming, m.donor.buildInventory)
 	m.matchmaker = newMatchmaker(shared, m.calls, m.donor, m.handleSourceChange)
 	m.exchange = newTotalsExchange(shared, m.matchmaker)

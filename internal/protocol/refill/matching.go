@@ -49,12 +49,9 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		// The rest of a required count does not justify an export.
 		rest.IsLocal = requested.IsLocal || (isMostlyMatched && rest.UrgentCount == 0)
-		selected, count, class := m.selectOwnStock(rest), rest.UrgentCount, 0
-		if selected == nil {
-			selected, count, class = m.sources.selectSource(rest, m.excluded)
-		}
+		selected, count, class := m.selectPartSource(rest, requested.Count-rest.Count)
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
-		if selected == nil && m.isLastResort && rest.UrgentCount > 0 {
+		if selected == nil && m.isLastResort && rest.UrgentCount > 0 && m.canMatchFor(rest.Recipient) {
 			rest.SparesPins = rest.SparesPins || m.sources.awaitsOtherSite()
 			exports.SparesPins = rest.SparesPins
 			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
@@ -62,12 +59,18 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		if selected == nil {
 			break
 		}
+		// Inside the recipient's site, a further order costs too little time to justify an exhaustive one.
+		isExhaustive := rest.IsExhaustive && (selected.isForeign() || rest.Scope != scopeFleet || !m.host.IsOwnDomain(rest.Recipient.ID.Domain))
+		if isExhaustive && count >= selected.AvailableCount {
+			withheldCount := min(selected.LastResortCount-selected.AvailableCount, maxWithheldCount*max(selected.HostCount, 1))
+			count = max(count, min(selected.AvailableCount+withheldCount, rest.UrgentCount))
+		}
 		if requested.MaxPartSize > 0 && selected.scope < scopeSite {
 			count = min(count, max(requested.MaxPartSize, 1<<class))
 		}
 		var part order
 		part, rest = rest.splitAtCount(count)
-		if selected.scope == scopeHost {
+		if part.IsExhaustive = isExhaustive; selected.scope == scopeHost {
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
 			part.MinClass, part.RequiredCount = class, part.UrgentCount
 		}
@@ -78,9 +81,31 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 			exports.ExportCount, exports.IsSuspended = exports.ExportCount+part.Count, true
 		}
 		m.forwardPart(selected, part)
+		for _, other := range m.sources.sites.sources {
+			// All roots of a site offer the same addresses. No result would end the others' debit, so it lasts only for this call.
+			if selected.scope == scopeSite && other != selected && other.Domain == selected.Domain {
+				defer func(offered inventory) { other.inventory = offered }(other.inventory)
+				other.inventory = other.subtractAvailable(part.Count * linkCount)
+			}
+		}
 	}
 	rest.IsLastResort, rest.SparesPins, rest.IsLocal = m.isLastResort, requested.SparesPins, requested.IsLocal
 	return rest, exports
+}
+
+// selectPartSource is sourceTables.selectSource for an order of which matchedCount addresses already have a source.
+func (m *matching) selectPartSource(requested order, matchedCount int) (selected *source, count, class int) {
+	if requested.IsRebalancing {
+		return m.selectSurplus(requested, matchedCount)
+	}
+	if !m.canMatchFor(requested.Recipient) {
+		selected, count = m.sources.selectSite(requested, m.excluded)
+		return selected, count, requested.MinClass
+	}
+	if selected = m.selectOwnStock(requested); selected != nil {
+		return selected, requested.UrgentCount, 0
+	}
+	return m.sources.selectSource(requested, m.excluded)
 }
 
 // forwardPart orders from other sources what selected lacks of the urgent count of part.
@@ -99,7 +124,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 	missingCount := part.UrgentCount - part.Count
 	handleResult := func(answer result) error {
 		missingCount += answer.SettledCount - answer.Grant.CountAddresses()
-		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil && m.canMatchFor(part.Recipient) {
+		if count := min(missingCount, answer.SettledCount); count > 0 && m.host.Now() < m.retriesUntil {
 			if answer.Grant.IsEmpty() {
 				m.excluded = append(m.excluded, selected)
 			}
@@ -129,7 +154,8 @@ func (m *matching) forwardPart(selected *source, part order) {
 	}
 }
 
-// canMatchFor is false for another site's host while exports stall. Each donor would lock a batch for it.
+// canMatchFor reports whether the own site may serve recipient. That is false for another site's host while
+// exports stall, because each donor would lock a batch for it.
 func (m *matchmaker) canMatchFor(recipient ownership.Recipient) bool {
 	return m.host.IsOwnDomain(recipient.ID.Domain) || m.canCollectFor(recipient)
 }

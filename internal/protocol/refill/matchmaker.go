@@ -23,6 +23,8 @@ type matchmaker struct {
 	search  *search
 	// handleChange runs after a result or an order has changed a source to the given inventory.
 	handleChange func(inventory)
+	// buildSiteTotals is that of the totalsExchange.
+	buildSiteTotals func() siteTotals
 	// queue holds at most one order per recipient, oldest first.
 	queue []queuedOrder
 }
@@ -65,7 +67,10 @@ func (m *matchmaker) handleOrder(received order, reply func(result)) {
 			m.search.floodProbe(received)
 		}
 	case !m.canMatchFor(received.Recipient):
-		reply(result{SettledCount: received.Count})
+		// Only other sites can fill the order. Its rest is not exhausted, because another matchmaker may be able to export.
+		rest, answer := m.matchOrder(received, reply)
+		answer.SettledCount = rest.Count
+		reply(answer)
 	case received.Scope == scopeFleet:
 		if received.HasWaiters && received.MaxPartSize > 0 {
 			m.search.checkSources()
@@ -105,8 +110,10 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		selected.inventory = selected.subtractAvailable(sent.Count * linkCount)
 	}
 	selected.orderedAt = min(selected.orderedAt, sentAt)
-	if sent.Count > 0 && !sent.IsLastResort {
-		selected.awaitedUntil = sentAt + maxAnswerDelay
+	pending := &exportOrder{sent.Count, sentAt + maxAnswerDelay}
+	if isForeign && sent.Scope != scopeFleet && !sent.IsLastResort {
+		m.sources.removeEndedOrders()
+		m.sources.exportOrders = append(m.sources.exportOrders, pending)
 	}
 	m.calls.sendOrder(selected.node, sent, func(answer result) error {
 		current, err := answer.decodeInventory()
@@ -119,7 +126,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		if answer.isFinal {
 			answer.SettledCount = sent.Count
 		}
-		if answer.hasProgress() {
+		if pending.unsettledCount -= answer.SettledCount; answer.hasProgress() {
 			err = handle(result{
 				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || isForeign,
 				ReopenedCount: answer.ReopenedCount, IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,

@@ -64,6 +64,10 @@ type order struct {
 	SparesPins bool `cbor:"14,keyasint,omitempty"`
 	// IsReplacement means that most of the recipient's free addresses are deferred or pinned, so its site's mean overstates them.
 	IsReplacement bool `cbor:"15,keyasint,omitempty"`
+	// IsRebalancing means that no host lacks the addresses, so only a site's surplus may fill the order.
+	IsRebalancing bool `cbor:"20,keyasint,omitempty"`
+	// IsExhaustive lets UrgentCount take what an idle donor withholds, because further orders would take that too, but late.
+	IsExhaustive bool `cbor:"21,keyasint,omitempty"`
 }
 
 // splitAtCount returns the first count addresses of the order, the urgent and required ones first, and the rest.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -28,5 +27,5 @@ func TestStartTakesTheLastAddressFromItsOwnHostsPin(t *testing.T) {
 	cluster.RunFor(time.Minute)
 	require.Equal(t, 1, cluster.CountUnusedAddresses())
 	require.Equal(t, 1, host.Node.Allocator.Counts().Pinned)
-	knownbug.ExpectFailure(t, "N624", host.AllocateNext().Wait().Err, "no reachable host has granted one")
+	require.NoError(t, host.AllocateNext().Wait().Err)
 }

@@ -98,6 +98,8 @@ type requester struct {
 	hasBackupOrder bool
 	// exhaustedAt is when a last resort was last refused, or env.DistantPast if a grant has arrived since, or may.
 	exhaustedAt time.Duration
+	// refusedOrderSentAt is the highest sentAt of the urgent orders that have found no source in any site since the last grant.
+	refusedOrderSentAt time.Duration
 	// localRetryAt delays the orders that repeat a pending export inside the site.
 	localRetryAt time.Duration
 	// needsEvent suspends the orders that are not urgent until resumeOrders, or a change of lastFreeCount.
@@ -108,18 +110,29 @@ type requester struct {
 }
 
 func newRequester(owner *market, local *matchmaker, budget *retryBudget, spans []block.Span) *requester {
-	return &requester{market: owner, local: local, budget: budget, probe: matchmakerProbe{market: owner}, spans: spans, exhaustedAt: env.DistantPast}
+	return &requester{market: owner, local: local, budget: budget, probe: matchmakerProbe{market: owner}, spans: spans, exhaustedAt: env.DistantPast, refusedOrderSentAt: env.DistantPast}
 }
 
 // hasNoSource reports whether a recent last resort has found no address on any reachable host, and no earlier order has.
 func (r *requester) hasNoSource() bool {
-	isMatched := func(sent *sentOrder) bool { return sent.isAnswered && !sent.isLastResort && sent.countAwaited() > 0 }
+	isMatched := func(sent *sentOrder) bool {
+		return sent.isAnswered && !sent.isLastResort && sent.countAwaited() > 0 && !r.repeatsRefusedOrder(sent)
+	}
 	return r.exhaustedAt >= r.host.Now()-RequestTimeout && !slices.ContainsFunc(r.orders, isMatched) && !r.awaitsExport()
 }
 
 // awaitsExport reports whether another site has yet to fill an order that is no last resort, even past its timeout.
 func (r *requester) awaitsExport() bool {
-	return slices.ContainsFunc(r.orders, func(sent *sentOrder) bool { return !sent.isLastResort && sent.exportCount > 0 })
+	return slices.ContainsFunc(r.orders, func(sent *sentOrder) bool {
+		return !sent.isLastResort && sent.exportCount > 0 && !r.repeatsRefusedOrder(sent)
+	})
+}
+
+// repeatsRefusedOrder reports whether sent waits for a hub that has just had no source for an earlier order. A spoke's
+// matchmaker announces an export for each order that it forwards, and behind a long round trip one is always pending.
+func (r *requester) repeatsRefusedOrder(sent *sentOrder) bool {
+	isRecent := sent.sentAt > r.refusedOrderSentAt && sent.sentAt < r.refusedOrderSentAt+RequestTimeout
+	return isRecent && !sent.isLastResort && sent.exportCount > 0
 }
 
 // resumeOrders follows an event that may have made space available.
@@ -182,7 +195,7 @@ func (r *requester) requestSpace(need shortage, timerDelay time.Duration) time.D
 // updateLastResort returns the loop time at which it must run again.
 func (r *requester) updateLastResort(need shortage) time.Duration {
 	delay := lastResortDelay
-	if r.countLastResortWaiters(need) <= 0 {
+	if r.awaitsExport() {
 		delay = maxLastResortDelay
 	}
 	wasLastResort := r.isLastResort
@@ -196,15 +209,12 @@ func (r *requester) updateLastResort(need shortage) time.Duration {
 	return r.host.Now() + delay - need.longestWait
 }
 
-// countLastResortWaiters returns how many waiters a last resort may order for. Until maxLastResortDelay, all wait
-// for an ordinary export. That of a last resort shows that there is no other address, so only its own count waits.
+// countLastResortWaiters returns how many waiters a last resort may order for. Until maxLastResortDelay, those that the
+// export of an earlier one covers wait for it. An ordinary order for them would only delay the next last resort.
 func (r *requester) countLastResortWaiters(need shortage) int {
 	count := need.waiterCount
 	for _, sent := range r.orders {
-		if need.longestWait < maxLastResortDelay && sent.isAnswered && sent.exportCount > 0 {
-			if !sent.isLastResort {
-				return 0
-			}
+		if need.longestWait < maxLastResortDelay && sent.isLastResort && sent.exportCount > 0 {
 			count -= max(sent.exportCount, sent.countAwaited())
 		}
 	}
@@ -230,7 +240,7 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		orderCount++
 		missingCount -= pending.countAwaited()
 		// Urgent demand does not wait for an export while the site has reserves.
-		if urgentCount -= pending.countAwaited(); !pending.isUrgent {
+		if urgentCount -= pending.countAwaited(); !pending.isUrgent || (r.isLastResort && r.repeatsRefusedOrder(pending)) {
 			urgentCount += pending.exportCount
 		} else if r.mayRepeatInSite() {
 			urgentCount += pending.exportCount
@@ -247,6 +257,10 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 		sized.UrgentCount = urgentCount + need.extraUrgentCount
 		sized.IsLocal = urgentCount <= urgentExportCount && !r.isLastResort
 		sized.HasWaiters, sized.IsLastResort = need.waiterCount > 0, r.isLastResort
+		sized.IsExhaustive = r.isExhaustive(need)
+	}
+	if r.isLastResort && r.countLastResortWaiters(need) <= 0 {
+		return order{}, localOrderCount
 	}
 	if sized.IsLastResort {
 		sized.UrgentCount, sized.SparesPins = min(sized.UrgentCount, r.countLastResortWaiters(need)), r.awaitsExport()
@@ -264,6 +278,12 @@ func (r *requester) sizeOrder(need shortage) (sized order, localOrderCount int) 
 	sized.IsReplacement = need.isReplacement
 	sized.Recipient, _ = r.host.Owner.DescribeSelf()
 	return r.limitOrder(sized, need), localOrderCount
+}
+
+// isExhaustive reports whether the waiters have had a first round of orders, or need half of the reachable free addresses.
+func (r *requester) isExhaustive(need shortage) bool {
+	needsMost := len(r.demand.sites) > 0 && 2*linkCount*need.waiterCount > r.demand.sites.sumInventories().FreeCount
+	return len(r.spans) == 0 && (needsMost || need.longestWait >= exportTimeout)
 }
 
 // mayRepeatInSite reports whether a grant of the site's reserves could arrive well before a pending export.
@@ -448,6 +468,11 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 		if r.filledOrderSentAt = max(r.filledOrderSentAt, pending.sentAt); !pending.isQueued && !isOvertaken {
 			r.budget.recordGrant(r.host.Now()-pending.sentAt, answer.IsExport)
 		}
+	}
+	if !answer.Grant.IsEmpty() {
+		r.refusedOrderSentAt = env.DistantPast
+	} else if answer.IsExhausted && answer.IsExport && pending.isUrgent && !pending.hasGrant {
+		r.refusedOrderSentAt = max(r.refusedOrderSentAt, pending.sentAt)
 	}
 	if answer.IsComplete && len(r.spans) == 0 {
 		r.waiters.recordExhaustion(pending.sentAt)

@@ -27,8 +27,6 @@ type source struct {
 	expiresAt time.Duration
 	// orderedAt is the time of the oldest order that no message has followed, or env.DistantFuture.
 	orderedAt time.Duration
-	// awaitedUntil is until when an order other than a last resort may still be answered, or 0 after any message.
-	awaitedUntil time.Duration
 	// emptyOrderCount counts the balancer's orders since the source's last report or grant.
 	emptyOrderCount int
 }
@@ -56,7 +54,7 @@ func (t *sourceTable) storeInventory(node hostid.Node, current inventory) *sourc
 		known = &source{}
 		t.sources = append(t.sources, known)
 	}
-	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture, 0, 0}
+	*known = source{current, node, t.scope, t, env.DistantFuture, env.DistantFuture, 0}
 	return known
 }
 
@@ -81,7 +79,7 @@ func (s *source) storeAnswer(current inventory) {
 		current.HostCount, current.HeldCount, current.FreeCount = 0, 0, 0
 		s.expiresAt = s.table.host.Now() + offerLifetime
 	}
-	s.inventory, s.orderedAt, s.awaitedUntil = current, env.DistantFuture, 0
+	s.inventory, s.orderedAt = current, env.DistantFuture
 }
 
 func (s *source) isReporting() bool { return s.expiresAt == env.DistantFuture }

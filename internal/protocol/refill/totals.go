@@ -31,6 +31,7 @@ type totalsExchange struct {
 func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 	host, sources := local.host, local.sources
 	e := &totalsExchange{host: host, topology: shared, sources: sources}
+	local.buildSiteTotals = e.buildSiteTotals
 	limitToExports := func(current inventory) inventory {
 		if !local.sender.CanExport() {
 			return current.stripOffer()
@@ -68,11 +69,12 @@ func (e *totalsExchange) buildSiteTotals() siteTotals {
 	switch {
 	case named.HostCount == 0 || e.host.Pool != block.DefaultPool:
 	case hostCount > 0:
-		heldCount := named.HeldCount * hostCount / named.HostCount
-		sites = append(sites, inventory{HostCount: hostCount, HeldCount: heldCount, FreeCount: linkCount * named.SpokeFreeCount})
+		sites = append(sites, inventory{HostCount: hostCount, HeldCount: linkCount * named.SpokeHeldCount, FreeCount: linkCount * named.SpokeFreeCount})
 	case sites[0].Domain == 0:
-		// A spoke orders only from the hubs, so the other spokes' surplus must not hide theirs.
-		sites[0].FreeCount = min(sites[0].FreeCount, named.FreeCount*sites[0].HostCount/named.HostCount)
+		// That entry includes this spoke, whose target would otherwise rise with its own free count.
+		spokes, own := &sites[0], sites.findInventory(e.topology.domain)
+		spokes.HostCount, spokes.HeldCount = max(0, spokes.HostCount-own.HostCount), max(0, spokes.HeldCount-own.HeldCount)
+		spokes.FreeCount = max(0, spokes.FreeCount-own.FreeCount)
 	}
 	return sites
 }

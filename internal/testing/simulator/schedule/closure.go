@@ -49,7 +49,7 @@ func (r *run) isStalledByGap(host *simulator.Host) bool {
 // needsRecovery reports whether the operator of host runs recover. Orderly departures
 // must keep every quorum, so a lost one counts only after hosts have vanished.
 func (r *run) needsRecovery(host *simulator.Host) bool {
-	return host.Node.Replica.HasUnreleasedClosure() || (r.hasLostHosts && (r.hasLostQuorum(host) || r.isStalledByGap(host)))
+	return host.Node.Replica.HasUnreleasedClosure() || (r.hasLostHosts && (r.hasLostQuorum(host) || (r.hasStalledAtGap && r.isStalledByGap(host))))
 }
 
 // startRecovery runs recover with a true inventory, which is safe at any time and on any host.

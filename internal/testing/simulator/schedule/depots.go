@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/simulator"
 )
 
 const (
@@ -37,13 +37,21 @@ func (r *run) drawDepots() (founderSites []string) {
 	return founderSites
 }
 
-// connectDepotsIfHubHasShrunk does what the manual asks of an operator once a depot is a hub.
-// It checks every layoutCheckInterval until then.
-func (r *run) connectDepotsIfHubHasShrunk() {
-	layout := hubs.ComputeLayout(r.survivor.Node.Replica.ListPeerEpochs())
-	if !slices.Equal(layout.Hubs, r.sites[:1]) {
+// connectDepotsIfOneHasGrown does what the manual asks of an operator once a depot has had over a third of the
+// hub's highest member count, or the hub is gone. It checks every layoutCheckInterval until then.
+func (r *run) connectDepotsIfOneHasGrown() {
+	counts, peakCounts := map[string]int{}, map[string]int{}
+	for _, newest := range r.survivor.Node.Replica.AllEpochs() {
+		if !r.survivor.Node.Replica.IsClosed(newest.Domain) {
+			counts[newest.Site] += len(newest.Members)
+		}
+		peakCounts[newest.Site] = max(peakCounts[newest.Site], counts[newest.Site], newest.GetPeakMemberCount())
+	}
+	hasHub := slices.ContainsFunc(r.Hosts, func(host *simulator.Host) bool { return host.Config.Site == r.sites[0] && host.IsServing() })
+	if !hasHub || 3*max(peakCounts[r.sites[1]], peakCounts[r.sites[2]]) > peakCounts[r.sites[0]] {
+		r.survivor.Counters.Increment("schedule.depots_connected")
 		r.Network.RemoveDepots()
 		return
 	}
-	r.AfterFunc(layoutCheckInterval, r.connectDepotsIfHubHasShrunk)
+	r.AfterFunc(layoutCheckInterval, r.connectDepotsIfOneHasGrown)
 }

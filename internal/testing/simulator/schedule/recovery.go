@@ -14,8 +14,12 @@ const (
 	// The operator looks at the cluster operatorVisitCount times, operatorInterval apart.
 	operatorInterval   = 10 * time.Second
 	operatorVisitCount = 12
-	quiescenceTimeout  = 30 * time.Minute
+	quiescenceTimeout  = simulator.RestTimeout
 )
+
+// GapStallCounter counts the schedules that have stalled through all visits at the known bug N218.
+// Only then does the operator run recover beside a quorum, so that the remaining checks apply to them too.
+const GapStallCounter = "schedule.stalled_at_gap"
 
 func (r *run) healFaults() {
 	r.Tracef("end of the faults")
@@ -60,23 +64,28 @@ func (r *run) requireRecovery() {
 }
 
 func (r *run) requireIdleCluster() {
-	visitCount := 0
-	for deadline := r.Now() + quiescenceTimeout; r.Now() < deadline; {
+	var period *simulator.IdlePeriod
+	for visitCount := 0; ; {
 		switch {
 		case r.isHealthy():
-			r.removeSharedGateways()
-			if r.WaitForQuiescence(operatorInterval) && r.isHealthy() {
+			if r.removeSharedGateways(); period == nil {
+				period = r.BeginIdlePeriod()
+			}
+			if period.WaitForRest(operatorInterval) && r.isHealthy() {
+				r.hasStalledAtGap = false
 				return
 			}
-		case visitCount == operatorVisitCount:
-			r.ReportViolation(simulator.Liveness, "the healed cluster does not recover: %s", cmp.Or(r.ExplainStrandedSpace(), "a domain has no quorum"))
-		default:
-			visitCount++
+		case visitCount < operatorVisitCount:
+			visitCount, period = visitCount+1, nil
 			r.runOperatorCommands()
 			r.PollUntil(operatorInterval, r.isHealthy)
+		case !r.hasStalledAtGap && r.hasLostHosts && slices.ContainsFunc(r.FilterHosts((*simulator.Host).IsRunning), r.isStalledByGap):
+			r.survivor.Counters.Increment(GapStallCounter)
+			r.hasStalledAtGap, visitCount = true, 0
+		default:
+			r.ReportViolation(simulator.Liveness, "the healed cluster does not recover: %s", cmp.Or(r.ExplainStrandedSpace(), "a domain has no quorum"))
 		}
 	}
-	r.ReportViolation(simulator.Liveness, "an idle cluster still sends frames after %v", quiescenceTimeout)
 }
 
 func (r *run) isHealthy() bool {

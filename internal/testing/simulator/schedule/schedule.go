@@ -37,6 +37,8 @@ type run struct {
 	isFounded bool
 	// focus is the host on which the last awaited protocol event happened, if any.
 	focus *simulator.Host
+	// hasStalledAtGap is true from the increment of GapStallCounter until the cluster is idle.
+	hasStalledAtGap bool
 	// hasLostHosts is true once a host has vanished without leaving.
 	hasLostHosts  bool
 	traps         []*messageTrap
@@ -68,7 +70,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r.injectFaults()
 	r.healFaults()
 	if r.hasDepots {
-		r.AfterFunc(layoutCheckInterval, r.connectDepotsIfHubHasShrunk)
+		r.AfterFunc(layoutCheckInterval, r.connectDepotsIfOneHasGrown)
 	}
 	r.requireRecovery()
 	r.survivor.Counters.Increment(fmt.Sprintf("schedule.version_%d_to_%d", r.options.FoundingVersion, r.survivor.Node.Replica.Version()))
