@@ -10,13 +10,13 @@
 |---|---|---|
 | 90211212, 90230234 | Rings differed after 30 s | Fixed: [N470](bugs/n470-restarted-root-omits-a-pulled-wave.md) |
 | 90426597 | An idle cluster sent frames forever | Fixed: [N469](bugs/n469-answers-circulate-in-a-wave.md) |
-| 90119650 | A free address arrived too late | Open: [N471](bugs/n471-exports-keep-a-remote-relay.md) |
+| 90119650 | A free address arrived too late | [N471](bugs/n471-exports-keep-a-remote-relay.md) |
 
 After those fixes, 100,000 schedules from seed 91000001, on fa2c53ba, had no safety violation and two more of liveness:
 
 | Seed | Violation | Result |
 |---|---|---|
-| 91043876 | A pool's addresses kept moving after a closure | Open: [N473](bugs/n473-matchmakers-of-two-domains-share-a-group.md) |
+| 91043876 | A pool's addresses kept moving after a closure | [N473](bugs/n473-matchmakers-of-two-domains-share-a-group.md) |
 | 91020796 | A free address arrived too late | Open: [N474](bugs/n474-refusal-delays-the-last-resort.md) |
 
 **Wrong guess.** We suspected the newest changes in every case. At about one violation of liveness in 100,000 schedules, each with another cause, more such bugs surely remain.

@@ -52,5 +52,5 @@ c831aff had replaced a power loss in `TestJoinersPreferTheLargerDomainOnceItHasA
 
 | It runs | Only if | Schedules that stall without it |
 |---|---|---|
-| `recover` | A gap cannot close, and every fenced member that it does not block has retired | 30 of 1,000 |
+| `recover` | A gap cannot close, every fenced member that it does not block has retired, and all 12 visits without `recover` have failed. The campaign prints how many schedules stalled so. | 30 of 1,000 |
 | `confirm-state` beside unconfirmed members | The host's own site has lost most of its voters, which is the cost of K3's fix | 15 of 3,000 |

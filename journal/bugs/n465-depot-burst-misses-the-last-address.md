@@ -8,6 +8,21 @@
 
 **Since [the changes to orders](../order-to-grant.md),** the burst takes 1.01 s instead of 1.10 s at the median, and none of 1,000 seeds refuses at a round trip of 50 ms. That is only a margin: at 80 ms the fifth seed does, so the test now uses that.
 
-**Next.** Let a donor withhold nothing from an order whose requests have waited for over half of their deadline.
+**Fix.** The guess was right, and the many small results and records also filled the depot's link.
 
-**Test.** `TestBurstOnADepotGetsEveryFreeAddress`, an expected failure that searches for a failing seed.
+- An order is *exhaustive* if its requests need half of the reachable free addresses, or have waited for 350 ms. A donor in another site then withholds only what its own burst needs, and a matchmaker orders that much more from it.
+- While it splits one order, a matchmaker debits all roots of a site together. It had ordered the same addresses from two of them, so the other depots were asked a round later. The others' debit ends with that call, because no result would end it.
+
+| Simulated, 60 seeds (20 before) | Seeds with a refusal at a round trip of 80 ms; mean duration | At 100 ms |
+|---|---|---|
+| Before | 5%; 1.24 s | 85% |
+| Exhaustive orders | 2%; 1.01 s | 15% |
+| Also one debit for a site, in the final code | none; 0.98 s | 18% |
+
+**Rejected.** Debiting the other roots until their next report had 2% at 100 ms, but after a lost order no report need come. A last resort for the requests that no pending export covers changed nothing beyond the noise.
+
+**Test.** `TestBurstOnADepotGetsEveryFreeAddress`, on 32 seeds.
+
+**Limit.** An export from one depot to another crosses thin links for the order, the quorum write and the grant, and a first export is only a trial batch. At 100 ms one such burst in six still misses its last addresses, and at 120 ms one in three.
+
+**Cost.** An idle donor can lose its last four addresses to one order instead of three.

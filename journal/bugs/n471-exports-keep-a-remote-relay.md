@@ -14,6 +14,8 @@ To confirm this, we reset the index only at 357 s, which left the earlier trace 
 
 But `TestHostOfAHubOrADepotAllocatesTheWholeBlockWithoutAFlood` failed: its depot's scenario flooded in 4 of 120 seeds, and in none without the change. The seed of [N459](n459-rebalancing-without-demand.md) also stopped showing that bug. Resetting only a relay in another site gave the same results. We did not trace those floods, and the release's campaign had already run, so the code is unchanged.
 
-**Next.** Trace those floods. Also stop postponing the last resort of the requests that no pending export covers, which may help [N465](n465-depot-burst-misses-the-last-address.md) too.
+**Fix.** A voter is its own relay again 5 s after its last timeout. The floods of the rejected attempt did not recur in the test that had shown them, and were not traced. The burst also needed [the fix of N465](n465-depot-burst-misses-the-last-address.md): with the relay alone, the search still found a seed with a refusal.
 
-**Tests.** Two expected failures. `TestVoterRelaysItsOwnExportsAgainAfterLostRequests` shows the latency, and `TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut` searches for a seed with a refusal. Since [the changes to orders](../order-to-grant.md), that needs 50 ms between sites instead of 40.
+**Tests.** `TestVoterRelaysItsOwnExportsAgainAfterLostRequests` shows the latency. `TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut` runs 32 seeds, of which seed 10 failed before; 100 passed once.
+
+**Cost.** A voter that reaches its site's quorum only through another host loses 150 ms on one export every 5 s.

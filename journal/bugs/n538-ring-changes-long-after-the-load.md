@@ -1,4 +1,4 @@
-# N538: the ring keeps changing long after the load (open)
+# N538: the ring keeps changing long after the load
 
 **Found by.** A model that measured [16,000 daemons](../where-the-time-went.md) of commit 6a547762.
 
@@ -6,6 +6,17 @@
 
 **Cause.** In the simulator, hosts are still returning fragments. Released addresses can return only after the reuse delay of 30 s. A round then waits for `quietTime` and `roundDelay`, and returns at most 32 fragments. Each return can leave another host with a fragment for the next round. We did not trace the real run.
 
-**Next.** Count the rounds that only pass a fragment on, and record `refill.fragments_returned` for ten minutes after a large run. No fix has been tried.
+Every return did shrink the ring, so it was a tail and no loop. Returns in each 10 s from 30 s after the load, with 50 hosts: 424, 104, 59, 28, 10, 6, 6, 5, 3, 3. The last eight of those intervals removed 2% of the ranges.
 
-**Test.** `TestRingIsConstantAMinuteAfterUnevenLoad` is expected to fail. The minute is the test's own limit; the manual states none.
+**Fix.** A host whose own containers and reuse delays have not changed looks for fragments again only after a twelfth of the ring's ranges have. Further rounds therefore need large ones before them. A host that the fleet's rate limit has held back continues, and a ring of up to 128 ranges is exempt.
+
+| Simulated | Last return after the load | Ranges at rest | CIDRs at rest |
+|---|---|---|---|
+| 50 hosts, 3 seeds, before | 100 to 130 s | 2,935; 2,974; 2,668 | 3,107; 3,164; 2,886 |
+| After | 50 to 70 s | 3,004; 3,020; 2,705 | 3,249; 3,278; 2,960 |
+| 200 hosts, before | 90 s | 9,021 | 9,697 |
+| After | 80 s | 9,030 | 9,743 |
+
+**Test.** `TestRingIsConstantAMinuteAfterUnevenLoad`. The minute is the test's own limit, and two of the seeds above exceed it.
+
+**Cost.** Up to 5% more CIDRs at rest. A ring of 100,000 returnable fragments still needs 400 s at the fleet's limit of 250 a second. The large run was not repeated.

@@ -1,4 +1,4 @@
-# N624: a start misses the fleet's last free address, which is pinned on its own host (open)
+# N624: a start misses the fleet's last free address, which is pinned on its own host
 
 **Found by.** The simulator, in 100,000 random schedules from seed 820000000 on commit adff3f96. A model read the trace.
 
@@ -14,6 +14,12 @@ In the seed the round trip is only 90 ms, and an earlier last resort is sent. Bu
 
 **Failed attempt.** A host with waiting requests offered no pinned address. The test still failed, because steps 1 and 2 remain.
 
-**Next.** Count an export as pending only once the hub has announced it, or stop the ordinary orders once the hub has answered that it has no source.
+**Fix.** Once a hub has answered an urgent order without any source, the orders that were sent after it count as no pending export, until a grant arrives. Those sent before it still do, because their export may be what has emptied the hub. A host with waiting requests also offers no pinned address, which saves the round trip back to it. And a host whose last resort awaits an export sends no ordinary order, which would postpone its next last resort.
 
-**Test.** `TestStartTakesTheLastAddressFromItsOwnHostsPin` is an expected failure.
+Simulated with one or two hosts in the site, 8 seeds each: no refusal at round trips of up to 600 ms, where all seeds had one from 400 ms. From about 680 ms, two round trips no longer fit into the deadline, and a timeout does not justify taking a pin.
+
+**Failed attempt.** Ignoring those orders altogether let a host send new ones without a limit. They still count towards the limit of six.
+
+**Test.** `TestStartTakesTheLastAddressFromItsOwnHostsPin`.
+
+**Cost.** None measured.
