@@ -19,6 +19,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Rounds and catching up in a mass failure](mass-failure.md)
 - [Why 1,800 daemons on 32 cores refuse starts](overload-at-1800.md)
 - [The first grant after a pause](first-grant-after-a-pause.md)
+- [The deadline of a starved host](starved-deadline.md)
+- [Counting the free addresses beside a refusal](honest-refusal-checker.md)
 - [An upgrade under load](upgrade-under-load.md)
 - [Links and gossip under overload](overload.md)
 - [Why the event loop was late](event-loop-stalls.md)

@@ -81,6 +81,7 @@ var nextSteps = map[Cause]string{
 	CauseLeaveUnconfirmed:    "Keep the daemon running: it completes the leave by itself, and then exits.",
 	CauseStateUnconfirmed:    "restore its connection to any member or, if you are certain that this disk is no old copy and no clone, run `ringlet confirm-state`",
 	CauseVerificationPending: "retry shortly",
+	CauseGrantPending:        "retry at once",
 	CausePossibleClone:       "resume or stop that process, or run `ringlet confirm-state` if it is no copy of this host",
 	CauseSiteChanged:         "to move the host, run `ringlet leave` in its old site first",
 	CauseClusterChanged:      "correct it, or stop this host's containers and run `ringlet reset`",

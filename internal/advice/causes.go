@@ -44,6 +44,7 @@ const (
 	CausePoolInUse           Cause = "pool_in_use"
 	CauseUnknownSite         Cause = "unknown_site"
 	CausePoolExhausted       Cause = "pool_exhausted"
+	CauseGrantPending        Cause = "grant_pending"
 	CauseNoDonor             Cause = "no_donor"
 	CauseNoCluster           Cause = "no_cluster"
 	CauseJoinOverlap         Cause = "join_overlap"

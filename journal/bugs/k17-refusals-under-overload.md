@@ -1,4 +1,6 @@
-# K17: needless and late refusals under overload (partly fixed)
+# K17: needless and late refusals under overload (split)
+
+This ID collected every refusal under load, and is no longer used. Its traced causes are [N655](n655-deadline-counts-starved-time.md), [N656](n656-starved-matchmaker-drops-exports.md), [N457](n457-burst-after-a-restart.md) and [N467](n467-burst-beside-silent-hosts.md), which are fixed, and [N178](n178-forced-sync.md) and [N658](n658-starved-host-refuses-late.md), which are open. The rest of this file is the earlier record.
 
 **Found by.** The models that wrote the code, in the testbed's presets.
 
@@ -99,6 +101,6 @@ The virtual machine waited 13, 567 and 752 s for its processors in each pair of 
 
 **Traced with 1,800 daemons.** [A later entry](../overload-at-1800.md) has four causes on resumed hosts, their fixes, and what remains.
 
-**Tests.** `TestRequestThatHasTimedOutTakesNoGrantedAddress`. The expected failures are `TestFirstBurstAfterDisksBecomeVerySlowIsServed` and that of K28.
+**Tests.** `TestRequestThatHasTimedOutTakesNoGrantedAddress`.
 
 **Cost.** None.

@@ -24,7 +24,9 @@
 
 **Other failed attempts.** With a limit from the own site's space only, hosts of a small site forced syncs in a fleet with plenty of space. Remembering a slow grant for a minute did not help there. Never refusing early after a forced sync failed `TestIsolatedHostRefusesWithinOneSecond`.
 
-**What remains** belongs to [K17](k17-refusals-under-overload.md). Such a start needs up to five fsyncs in a row within 1.8 s. Uniqueness and durability need all but the first. That one stays because a disk that has just hung and one that has just become slow look the same until a write returns. Without it, every peer refuses until a hung disk recovers, whereas these refusals succeed on a retry.
+**What remains.** Such a start needs up to five fsyncs in a row within 1.8 s. Uniqueness and durability need all but the first. That one stays because a disk that has just hung and one that has just become slow look the same until a write returns. Without it, every peer refuses until a hung disk recovers, whereas these refusals succeed on a retry.
+
+A [starved host](../starved-deadline.md) waits beyond its deadline, but one with a slow disk, or with slow donors, does not. Five fsyncs of 550 ms take 2.75 s. A reply that late would break the limit of 2 s whenever the slow disk or donor then hangs, and the simulator checks that limit with fsyncs of up to 2.5 s.
 
 **Tests.** `TestBurstOnSlowDisksWaitsForOneForcedSync`, `TestBurstOnSlowDisksWaitsOnlyForTheRunningSync` and `TestSyncJoinsTheRunningFlush`. `TestFirstBurstAfterDisksBecomeVerySlowIsServed` is the expected failure at 550 ms.
 

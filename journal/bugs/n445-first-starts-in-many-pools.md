@@ -1,7 +1,5 @@
 # N445: a burst of first starts in many pools is refused on saturated hosts
 
-**Narrowed.** No address is duplicated or lost, and the requests can be retried.
-
 **Found by.** The testbed's `pools-burst`, at 67 daemons per core. It fills 32 empty pools to 80% in 20 s, at 13 times the fleet's peak rate per host. Over half of the starts of its first second are first starts.
 
 **Cause.** The same few hosts are the matchmakers of all pools, and each pool talked to them on its own. In the simulator, nine of ten frames were reports and totals. The senders were idle, so nothing slowed them, and each pool's timeout then added orders, probes and dials. A first start also needed a donor behind the matchmaker, and so four passes through its backlog.
@@ -38,8 +36,6 @@ We guessed that handshakes were the rest of the cause, but the delayed dial alon
 
 The run with 173 refusals had a third more exports than one without. In a burst the users' reports are late, so a site seems to have lost what its matchmakers have granted. We infer that the balancers then exported the stock, so they now pause on an overloaded host. One run since then, of 134 daemons on 2 cores, refused none.
 
-## What remains
+## The last refusals
 
-At 0.2% of a core a host handles 66 frames a second, and gossip takes about half of them. Some starts are still refused there: `TestFirstStartsInManyPoolsOnStarvedHostsAreServed` is an expected failure. At 0.5% none is: `TestFirstStartsInManyPoolsOnSaturatedHostsAreServed`. The testbed's daemons have 1.5%.
-
-The next step is to send a first order through the host's ordinary matchmaker, which needs no dial.
+At 0.2% of a core a host handles 66 frames a second, and gossip takes about half of them. Those starts now [outlast their deadline](../starved-deadline.md). None of eight seeds has a refusal, and `TestFirstStartsInManyPoolsOnStarvedHostsAreServed` runs three of them. `TestFirstStartsInManyPoolsOnSaturatedHostsAreServed` has 0.5%. The testbed's daemons have 1.5%. The run with 256 pools on real daemons was not repeated.

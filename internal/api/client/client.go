@@ -15,6 +15,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/api"
 	"ringlet/internal/api/sendtime"
 )
@@ -55,10 +56,14 @@ func (c *Client) Import(ctx context.Context, id string, address netip.Addr) (api
 	return c.putAllocation(ctx, id, api.AllocationRequest{Address: &address, IsConfigured: true, IsImported: true})
 }
 
-func (c *Client) putAllocation(ctx context.Context, id string, body api.AllocationRequest) (api.Allocation, error) {
-	var allocation api.Allocation
-	err := c.Do(ctx, fasthttp.MethodPut, api.AllocationPrefix+url.PathEscape(id), body, &allocation)
-	return allocation, err
+// putAllocation repeats the request for as long as the daemon expects a grant, up to requestTimeout.
+func (c *Client) putAllocation(ctx context.Context, id string, body api.AllocationRequest) (allocation api.Allocation, err error) {
+	for deadline := time.Now().Add(requestTimeout); ; {
+		err = c.Do(ctx, fasthttp.MethodPut, api.AllocationPrefix+url.PathEscape(id), body, &allocation)
+		if failure, isReply := errors.AsType[*api.Error](err); !isReply || failure.Cause != advice.CauseGrantPending || time.Now().After(deadline) {
+			return allocation, err
+		}
+	}
 }
 
 // Release frees the address of id, if it holds one.

@@ -2,11 +2,13 @@ package client
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
 
 	"ringlet/internal/api"
 )
@@ -26,4 +28,25 @@ func TestResetConnectionIsNotReportedAsEOF(t *testing.T) {
 		}
 	}()
 	require.ErrorIs(t, New(directory).Release(t.Context(), "web"), syscall.ECONNRESET)
+}
+
+func TestAllocationIsRepeatedOnlyWhileItsGrantIsPending(t *testing.T) {
+	directory, err := os.MkdirTemp("", "ringlet-")
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", api.GetSocketPath(directory))
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		_ = fasthttp.Serve(listener, func(request *fasthttp.RequestCtx) {
+			request.SetStatusCode(fasthttp.StatusServiceUnavailable)
+			if request.ConnID() <= 2 {
+				request.SetBodyString(`{"code": "not_ready", "cause": "grant_pending", "message": "pending"}`)
+			} else {
+				request.SetBodyString(`{"code": "no_space", "message": "final"}`)
+			}
+		})
+	}()
+	_, err = New(directory).Allocate(t.Context(), "web", netip.Addr{})
+	require.ErrorContains(t, err, "final")
 }

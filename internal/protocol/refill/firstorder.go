@@ -18,14 +18,14 @@ const (
 	acceptedOrderTimeout = RequestTimeout / 2
 )
 
-// matchmakerProbe selects the matchmaker of a host that has just started or resumed. That host has no link, and
-// its usual matchmakers may have failed with it. So it sends several an order for no address, which needs no link,
-// and orders from the first that answers. Sending the real order to each would export the addresses several times.
+// matchmakerProbe selects the matchmaker of a host without a link to one that answers: it has just started or resumed, or
+// its own have fallen silent. Others may have failed too, and a dial needs seconds to show that. So it sends several an order
+// for no address, which needs no link, and orders from the first that answers. The real order would be filled several times.
 type matchmakerProbe struct {
 	*market
 	// wasResuming is the result of Network.IsResuming at the last detectPause.
 	wasResuming bool
-	// probedCount counts the probes since the start or the pause. The next round is due at nextRoundAt.
+	// probedCount counts the probes of the current pass. The next round is due at nextRoundAt.
 	probedCount int
 	nextRoundAt time.Duration
 	// responders holds the matchmakers that have answered and have failed no order since, fastest first.
@@ -42,8 +42,14 @@ func (p *matchmakerProbe) detectPause() bool {
 	return isNewPause
 }
 
-// isNeeded is false once the host's links show which matchmakers work.
+// isNeeded is false while the host's links show which matchmakers work. In a small site, its own search asks every host.
 func (p *matchmakerProbe) isNeeded() bool {
+	links := p.topology.matchmakerLinks
+	return p.isReturning() || (!p.topology.isInSmallSite() && len(links.listHealthy()) == 0 && !links.awaitsFirstLink())
+}
+
+// isReturning reports whether the host has just started or resumed, and so probably needs exports.
+func (p *matchmakerProbe) isReturning() bool {
 	return p.wasResuming || (p.host.Now() < p.timeouts.startedAt+RequestTimeout && len(p.topology.matchmakerLinks.listHealthy()) == 0)
 }
 
@@ -63,7 +69,7 @@ func (p *matchmakerProbe) removeResponder(node hostid.Node) {
 // computeMinTimeout returns the least timeout of pending.
 func (p *matchmakerProbe) computeMinTimeout(pending *sentOrder) time.Duration {
 	switch {
-	case !pending.isToResponder:
+	case !pending.isToResponder || !p.isReturning():
 		return 0
 	case pending.isAnswered:
 		return acceptedOrderTimeout
@@ -94,19 +100,31 @@ func (p *matchmakerProbe) computeSendTime(sized order, hasPendingOrder bool) tim
 // sendProbes runs before each order. It returns whether that order must wait for an answer,
 // and the loop time at which it must run again.
 func (p *matchmakerProbe) sendProbes(isUrgent bool) (mustWait bool, nextAt time.Duration) {
-	if !isUrgent || !p.isNeeded() || len(p.responders) > 0 {
+	if !p.isNeeded() {
+		p.probedCount, p.responders = 0, nil
 		return false, env.DistantFuture
 	}
-	now := p.host.Now()
+	if !isUrgent || len(p.responders) > 0 {
+		return false, env.DistantFuture
+	}
+	now, isReturning := p.host.Now(), p.isReturning()
 	if p.probedCount > 0 && now < p.nextRoundAt {
-		return p.probedCount <= probedMatchmakerCount, p.nextRoundAt
+		return isReturning && p.probedCount <= probedMatchmakerCount, p.nextRoundAt
+	}
+	if now >= p.nextRoundAt+RequestTimeout {
+		p.probedCount = 0
 	}
 	candidates := slices.DeleteFunc(slices.Clone(p.topology.matchmakers), func(node hostid.Node) bool { return node == p.topology.self })
 	if p.probedCount >= len(candidates) {
 		return false, env.DistantFuture
 	}
 	recipient, _ := p.host.Owner.DescribeSelf()
-	for _, node := range candidates[p.probedCount:min(len(candidates), p.probedCount+probedMatchmakerCount)] {
+	// The first candidates of a host that is not returning are those that have failed it.
+	count, timeout := probedMatchmakerCount, probeTimeout
+	if !isReturning {
+		count, timeout = 2*probedMatchmakerCount, minOrderTimeout
+	}
+	for _, node := range candidates[p.probedCount:min(len(candidates), p.probedCount+count)] {
 		p.host.Counters.Increment("refill.matchmakers_probed")
 		p.calls.sendOrder(node, order{Recipient: recipient, Scope: scopeFleet}, func(result) error {
 			p.responders = append(p.responders, node)
@@ -114,8 +132,8 @@ func (p *matchmakerProbe) sendProbes(isUrgent bool) (mustWait bool, nextAt time.
 			return nil
 		})
 	}
-	p.probedCount, p.nextRoundAt = p.probedCount+probedMatchmakerCount, now+probeTimeout
-	return p.probedCount == probedMatchmakerCount, p.nextRoundAt
+	p.probedCount, p.nextRoundAt = p.probedCount+count, now+timeout
+	return isReturning && p.probedCount == probedMatchmakerCount, p.nextRoundAt
 }
 
 // canAnswerProbe reports whether this matchmaker could collect and export for a suspended host. One that has just booted cannot.

@@ -163,7 +163,7 @@ func TestFirstBurstAfterDisksBecomeVerySlowIsServed(t *testing.T) {
 		if count := startBurstOnSlowDisks(cluster, 550*time.Millisecond); count > 0 {
 			violation = fmt.Errorf("%d starts were refused beside free addresses", count)
 		}
-		knownbug.ExpectFailure(t, "K17, N178", violation, "starts were refused beside free addresses")
+		knownbug.ExpectFailure(t, "N178", violation, "starts were refused beside free addresses")
 	})
 }
 

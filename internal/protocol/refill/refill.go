@@ -48,7 +48,9 @@ type Refill struct {
 // New returns a component that is idle until Start. scaledHostCount is that of handover.NewDefragmenter.
 func New(host *transfer.Host, sender *transfer.Sender, scaledHostCount int) *Refill {
 	timeouts := &Timeouts{host: host, contactAt: env.DistantPast, delayedAt: env.DistantPast}
-	return &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, Timeouts: timeouts}
+	r := &Refill{host: host, sender: sender, scaledHostCount: scaledHostCount, Timeouts: timeouts}
+	timeouts.Starvation = r.newStarvation()
+	return r
 }
 
 // Start begins to refill, as the host self.
@@ -81,6 +83,9 @@ func (r *Refill) Start(self hostid.Node) {
 func (r *Refill) Enqueue(request Request) {
 	if selected := r.openMarket(request.Pool); selected != nil {
 		selected.enqueueRequest(request)
+		if !r.Timeouts.Starvation.task.IsScheduled() {
+			r.runHeartbeat()
+		}
 	} else {
 		// The allocator refuses an unknown pool.
 		request.Done(request.TryAllocation(r.host.Allocator))

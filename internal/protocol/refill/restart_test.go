@@ -1,13 +1,11 @@
 package refill_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -29,9 +27,5 @@ func countRefusalsOnSaturatedHost(t *testing.T, cpuShare float64, shouldRestart 
 func TestBurstAfterARestartOnSaturatedHostsIsServed(t *testing.T) {
 	const cpuShare = 0.005
 	require.Zero(t, countRefusalsOnSaturatedHost(t, cpuShare, false))
-	var violation error
-	if refusalCount := countRefusalsOnSaturatedHost(t, cpuShare, true); refusalCount > 0 {
-		violation = fmt.Errorf("the restarted host refused %d starts", refusalCount)
-	}
-	knownbug.ExpectFailure(t, "N457", violation, "the restarted host refused")
+	require.Zero(t, countRefusalsOnSaturatedHost(t, cpuShare, true))
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -50,15 +51,14 @@ func runBurstThroughFailure(t *testing.T, seed uint64) (refusedCount, freeCount 
 	return refusedCount, freeCount
 }
 
-// About one seed in eight shows the bug, so the test searches for one and survives a change of timing.
+// With these seeds, a host's first four matchmakers are paused.
 func TestBurstIsServedAlthoughManyMatchmakersFallSilent(t *testing.T) {
 	t.Parallel()
-	const firstSeed, maxSeedCount = 11, 100
-	var violation error
-	for seed := uint64(firstSeed); seed < firstSeed+maxSeedCount && violation == nil; seed++ {
-		if refusedCount, freeCount := runBurstThroughFailure(t, seed); refusedCount > 0 && freeCount > refusedCount {
-			violation = fmt.Errorf("seed %d: %d starts were refused beside free addresses, of which running hosts have %d", seed, refusedCount, freeCount)
-		}
+	for _, seed := range []uint64{11, 14, 16} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			refusedCount, freeCount := runBurstThroughFailure(t, seed)
+			require.Zero(t, refusedCount, "the running hosts have %d free addresses", freeCount)
+		})
 	}
-	knownbug.ExpectFailure(t, "N467", violation, "refused beside free addresses")
 }

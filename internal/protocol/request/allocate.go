@@ -57,6 +57,7 @@ type allocationCall struct {
 	number uint64
 	callDeadlines
 	callDelays
+	starved                                                      starvedWait
 	refusalDueAt                                                 time.Duration
 	hasWaited, hasScanned, hasAwaitedFormer, hasAwaitedFirstScan bool
 	// isReattaching means that a scan has shown that only the claimant's own namespace may hide the address.
@@ -123,8 +124,12 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		return
 	}
 	c.beginWait(&c.delays.Peers)
+	c.beginStarvedWait()
 	c.hasWaited = true
 	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
+	if c.refusalDueAt == 0 && c.mayOutlastDeadline() {
+		queued.StarvedDeadline = c.arrival + maxStarvedWait
+	}
 	if p.driver.Now() < c.refusalDueAt && c.refusalDueAt < queued.Deadline {
 		queued.RefusalDueAt = c.refusalDueAt
 	}
@@ -139,7 +144,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		}
 		return c.runUnlessAbandoned(assign)
 	}
-	p.driver.Await(queued.Deadline, func(finish func()) {
+	p.driver.Await(max(queued.Deadline, queued.StarvedDeadline), func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		queued.Done = func(assigned allocator.Allocation, err error) {
@@ -160,12 +165,12 @@ func (c *allocationCall) awaitSpace(localErr error) {
 			} else {
 				err = fmt.Errorf("%w, no grant has been received, and %w", localErr, err)
 			}
-			c.finishCall(allocator.Allocation{}, err)
+			c.refuseUnlessStarved(queued, err)
 		case err != nil:
 			c.finishCall(allocator.Allocation{}, err)
 		case refusal != nil:
 			// No request for space leaves a host whose disk has failed, so its peers are not the cause.
-			c.finishCall(allocator.Allocation{}, cmp.Or(p.driver.CheckStorage(), refusal))
+			c.refuseUnlessStarved(queued, cmp.Or(p.driver.CheckStorage(), refusal))
 		default:
 			c.syncAllocation(allocation, nil)
 		}
@@ -191,8 +196,8 @@ func (c *allocationCall) syncAllocation(allocation allocator.Allocation, err err
 	if err == nil {
 		allocation = c.path.node.Allocator.SetAttributes(allocation, c.Attributes)
 	}
-	if !c.hasWaited {
-		// Only a lack of processor time can have delayed the request since its deadline was set.
+	if !c.hasWaited || c.isStarved() {
+		// A lack of processor time has delayed the request since its deadline was set.
 		c.syncDeadline = max(c.syncDeadline, c.path.driver.Now()+minSyncTimeout)
 	}
 	c.beginWait(&c.delays.Disk)

@@ -33,6 +33,8 @@ func ConvertRequestError(err error) error {
 	failure := api.ConvertError(err)
 	if errors.Is(err, verification.ErrPending) {
 		failure.Cause = advice.CauseVerificationPending
+	} else if errors.Is(err, request.ErrGrantPending) {
+		failure.Cause = advice.CauseGrantPending
 	}
 	switch {
 	case errors.Is(err, allocator.ErrAddressInUse), errors.Is(err, allocator.ErrIDInUse):

@@ -25,6 +25,8 @@ const (
 	poolDelay = 10 * time.Millisecond
 	// maxLatency limits what one slow export adds to these.
 	maxLatency = time.Second
+	// quorumWriteStepCount counts the messages in a row: to the relay, to the voters, and back.
+	quorumWriteStepCount = 4
 )
 
 // exportQueue writes exports in batches. A batch waits for the pending ones, unless it is at least as large as
@@ -105,6 +107,8 @@ func (q *exportQueue) computeBatchLimit() int {
 
 // writeBatch starts its exports in one event, so they share one quorum write.
 func (q *exportQueue) writeBatch() {
+	// On a saturated machine each step of a quorum write is about as late as this timer.
+	q.latency = max(q.latency, min(quorumWriteStepCount*q.task.MeasureLateness(), maxLatency))
 	now, limit, isStalled := q.host.Now(), q.computeBatchLimit(), q.isStalled()
 	if len(q.host.Member.PendingExports()) == 0 {
 		q.startedAt = now
@@ -112,6 +116,7 @@ func (q *exportQueue) writeBatch() {
 	for len(q.queued) > 0 && (limit > 0 || isStalled) {
 		export := q.queued[0]
 		if isStalled {
+			q.host.Counters.Increment("refill.exports_dropped")
 			export.offsets.Clear()
 		}
 		part := takeHighest(export.offsets, limit)

@@ -45,15 +45,21 @@ func (c *invocation) notifyDaemon() error {
 }
 
 // callDaemon sends a request to the local API and returns the body of its reply. Until c.verificationDeadline,
-// it repeats a request that the daemon has refused during its wait after a reboot: few runtimes repeat a start.
+// it repeats a request that the daemon has refused during its wait after a reboot, or for a grant: few runtimes repeat a start.
 func (c *invocation) callDaemon(method, path, body string) (*fastjson.Value, error) {
 	reply, err := c.sendRequest(method, path, body)
-	for isVerificationPending(err) && time.Now().Before(c.verificationDeadline) {
+	for (isVerificationPending(err) || isGrantPending(err)) && time.Now().Before(c.verificationDeadline) {
 		time.Sleep(reconnectInterval)
 		c.deadline = time.Now().Add(requestTimeout)
 		reply, err = c.sendRequest(method, path, body)
 	}
 	return reply, err
+}
+
+// isGrantPending reports whether a daemon that is short of processor time still expects addresses from its peers.
+func isGrantPending(err error) bool {
+	coded, found := errors.AsType[*codedError](err)
+	return found && coded.cause == "grant_pending"
 }
 
 func (c *invocation) formatRequest(method, path, body string) string {

@@ -1,0 +1,76 @@
+package refill
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"ringlet/internal/core/env"
+)
+
+// heartbeatInterval separates two measurements of the event loop's lateness while requests wait.
+const heartbeatInterval = 50 * time.Millisecond
+
+// Starvation tells a request whose deadline has passed whether that shows anything about the donors.
+// It does not if the host has been waiting for a processor, and has no other sign that it lacks one.
+// The exported methods are safe for concurrent use, because they are needed when the event loop is late.
+type Starvation struct {
+	loop env.Loop
+	task *env.Task
+
+	mutex sync.Mutex
+	// lostTime is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
+	lostTime, dueAt time.Duration
+	// mayHaveDonor is indexed by pool.
+	mayHaveDonor map[string]bool
+}
+
+func (r *Refill) newStarvation() *Starvation {
+	return &Starvation{loop: r.host, task: env.NewTask(r.host, r.runHeartbeat), dueAt: env.DistantFuture, mayHaveDonor: map[string]bool{}}
+}
+
+// MeasureLostTime returns a running total of the time for which the event loop was late while requests waited.
+func (s *Starvation) MeasureLostTime() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lostTime + max(0, s.loop.Now()-s.dueAt)
+}
+
+// MayHaveDonor reports whether, at the last heartbeat, nothing showed that the host lacks a donor of pool.
+func (s *Starvation) MayHaveDonor(pool string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.mayHaveDonor[pool]
+}
+
+// runHeartbeat repeats for as long as a request waits.
+func (r *Refill) runHeartbeat() {
+	s, now := r.Timeouts.Starvation, r.host.Now()
+	mayHaveDonor := make(map[string]bool, len(r.markets))
+	for _, current := range r.markets {
+		pool := current.host.Pool
+		if mayHaveDonor[pool] = !current.lacksDonor(); !mayHaveDonor[pool] && s.MayHaveDonor(pool) && current.waiters.countWaiters() > 0 {
+			current.waiters.nextTimeoutAt = now
+			current.scheduleUpdate()
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lostTime, s.dueAt, s.mayHaveDonor = s.lostTime+max(0, now-s.dueAt), env.DistantFuture, mayHaveDonor
+	if r.HasWaitingRequests() {
+		s.dueAt = now + heartbeatInterval
+		s.task.Reschedule(heartbeatInterval)
+	}
+}
+
+// lacksDonor reports whether the host reaches no peer, a last resort has found no address, or the totals
+// show under one free address per host. So full a fleet still fills orders, from what containers release.
+func (m *market) lacksDonor() bool {
+	total := m.demand.sites.sumInventories()
+	// A matchmaker that has just started sends the totals of a few hosts.
+	isRepresentative := total.HostCount > 0 && (m.pool != nil || total.HostCount >= m.topology.countActive(m.topology.domain))
+	// A host that replaces its silent matchmakers asks only its neighbors.
+	linked := m.topology.matchmakerLinks.listLinked()
+	isConclusive := m.requester.refusedBy != m.topology.self || len(linked) == 0 || slices.Contains(linked, m.topology.self)
+	return (isRepresentative && total.computeMeanFree() < 1) || (isConclusive && m.requester.hasNoSource()) || m.timeouts.isIsolated()
+}

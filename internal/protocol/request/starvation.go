@@ -1,0 +1,63 @@
+package request
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"ringlet/internal/advice"
+	"ringlet/internal/core/allocator"
+	"ringlet/internal/protocol/refill"
+)
+
+const (
+	// minLostTime is the time that a request must have lost to a late event loop, for its host to count as starved.
+	minLostTime = 200 * time.Millisecond
+	// maxStarvedWait limits the wait for space on a starved host.
+	maxStarvedWait = 8 * time.Second
+)
+
+// ErrGrantPending asks a caller that has stated its send time, and so may be about to give up, to repeat its request.
+var ErrGrantPending = fmt.Errorf("%w: %w", allocator.ErrNotReady,
+	advice.CauseGrantPending.Errorf("it is short of processor time, and still expects addresses from its peers"))
+
+// starvedWait measures the time that a call loses to a late event loop, from its first wait for space.
+type starvedWait struct {
+	// lostTimeOrigin is refill.Starvation.MeasureLostTime at the start of that wait, less the time that was lost before.
+	lostTimeOrigin time.Duration
+	hasBegun       bool
+}
+
+func (p *Path) getStarvation() *refill.Starvation { return p.node.Refill.Timeouts.Starvation }
+
+func (c *allocationCall) beginStarvedWait() {
+	if c.starved.hasBegun {
+		return
+	}
+	c.starved = starvedWait{hasBegun: true, lostTimeOrigin: c.path.getStarvation().MeasureLostTime()}
+	if !c.hasWaited {
+		c.starved.lostTimeOrigin -= c.path.driver.Now() - c.arrival
+	}
+}
+
+func (c *allocationCall) isStarved() bool {
+	return c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= minLostTime
+}
+
+// mayOutlastDeadline reports whether the host is starved, and may have a donor of addresses that the request accepts.
+func (c *allocationCall) mayOutlastDeadline() bool {
+	return !c.IsClaim && c.Allowed == nil && c.isStarved() && c.path.getStarvation().MayHaveDonor(c.Pool)
+}
+
+// refuseUnlessStarved ends the wait of queued with refusal, unless the host's own lack of processor time explains it.
+func (c *allocationCall) refuseUnlessStarved(queued refill.Request, refusal error) {
+	hasTimedOut := queued.StarvedDeadline == 0 && c.path.driver.Now() >= queued.Deadline-refill.DeadlineMargin
+	switch {
+	case !hasTimedOut || !errors.Is(refusal, allocator.ErrNoSpace) || !c.mayOutlastDeadline():
+		c.finishCall(allocator.Allocation{}, refusal)
+	case c.refusalDueAt > 0:
+		c.finishCall(allocator.Allocation{}, ErrGrantPending)
+	default:
+		c.assignAddress(nil)
+	}
+}
