@@ -24,6 +24,8 @@ A host cannot request rounds until the list is right, because an older coordinat
 | Every host is drained, as when Karpenter taints all nodes before it starts their replacements | The rule of `leave` keeps one voter, whose termination would end the cluster. Making all drained hosts voters would include those whose commands have succeeded. So the current voters stay, and their commands fail until a host joins. |
 | Every host of one site is drained | The site borrows three voters, so all its hosts can be terminated. Its free addresses stay, because a drain exports nothing. |
 
+A first version replaced the voters of a fully drained cluster only when an undrained host appeared that was no voter. So if a borrowed voter canceled its drain, the others kept their votes. The campaign found that in 4 of 16,000 schedules that all had drains.
+
 ## The history
 
 The three holders of a segment could all be drained, so a batch took records with it. From cluster version 6 the holders are the undrained hosts, as far as the site has three. `TestSegmentsOutliveDrainedHostsThatAreTerminatedTogether` allows a minute for the copies. The command does not wait for them, as `leave` does: a drained host still records events, and an autoscaler waits for nothing.

@@ -1,6 +1,7 @@
 package epoch
 
 import (
+	"cmp"
 	"slices"
 
 	"ringlet/internal/core/codec"
@@ -75,7 +76,7 @@ func (e *Epoch) selectDrainedVoters(polled *Epoch, poll *PollResult) Voters {
 		return !poll.Responders[id].IsDrained || e.hasEnded(id, poll) || (id.Domain == e.Domain && !e.Voters.Contains(id.Node) && polled.FindMember(id) == nil)
 	}
 	if retained := slices.DeleteFunc(slices.Clone(e.Voters), isUnsuitable); len(retained) > 0 {
-		return retained
+		return retained[:min(len(retained), cmp.Or(poll.MaxVoterCount, MaxVoterCount))]
 	}
 	candidates := slices.DeleteFunc(poll.listResponders(), isUnsuitable)
 	return candidates[:min(len(candidates), 1)]

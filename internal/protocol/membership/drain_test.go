@@ -180,3 +180,13 @@ func TestDrainedHostFoundsNoDomainBesideAnUndrainedOne(t *testing.T) {
 		require.Zero(t, drained.Counters["membership.domain_founded"])
 	}
 }
+
+func TestCanceledDrainInAnotherSiteReplacesTheDrainedVoters(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 2, 1)
+	require.False(t, cluster.DrainHosts(time.Second, cluster.Hosts, func(*simulator.Host) {}))
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.Len(t, getEpoch(sites[0][0]).Voters, 3)
+	sites[1][0].RequestDrain(api.DrainRequest{Cancels: true})
+	cluster.RunFor(10 * time.Second)
+	require.Equal(t, epoch.Voters{sites[1][0].ID()}, getEpoch(sites[0][0]).Voters)
+}

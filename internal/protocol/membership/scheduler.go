@@ -175,18 +175,23 @@ func (s *scheduler) hasReclaimableRange() bool {
 	return false
 }
 
-// canImproveVoters reports whether fewer than three voters are active in their own domains
-// and not drained, while such a host exists that is not a voter.
+// canImproveVoters reports whether fewer than three voters are active in their own domains and not drained, while
+// such a host exists that is not a voter. Any such host can replace a drained voter.
 func (s *scheduler) canImproveVoters() bool {
 	voters := s.getNewestEpoch().Voters
-	activeCount := 0
+	undrainedCount, hasDrainedVoter := 0, false
 	for _, voter := range voters {
-		if voterEpoch := s.replica.Epoch(voter.Domain); voterEpoch != nil && voterEpoch.HasState(voter, epoch.Active) && !s.hasEnded(voter) &&
-			activeCount < epoch.MinVoterCount && !voterEpoch.ListDrainedNodes().Contains(voter.Node) {
-			activeCount++
+		switch voterEpoch := s.replica.Epoch(voter.Domain); {
+		case voterEpoch == nil || !voterEpoch.HasState(voter, epoch.Active) || s.hasEnded(voter):
+		case voterEpoch.ListDrainedNodes().Contains(voter.Node):
+			hasDrainedVoter = true
+		default:
+			if undrainedCount++; undrainedCount == epoch.MinVoterCount {
+				return false
+			}
 		}
 	}
-	return activeCount < epoch.MinVoterCount && epoch.HasUndrainedMember(s.replica.Epochs(), voters.Contains)
+	return (hasDrainedVoter && undrainedCount > 0) || epoch.HasUndrainedMember(s.replica.Epochs(), voters.Contains)
 }
 
 // listLocalReplacements considers only neighbors, because a domain without a quorum lists its dead hosts as active.
