@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/cni"
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/pools"
@@ -57,7 +58,7 @@ type agent struct {
 	hasRemovalTaint atomic.Pointer[bool]
 	// foreignSandboxSignal means that a pod may have started through another allocator.
 	foreignSandboxSignal chan struct{}
-	// firstMountTime is when the kubelet created the runtime directory, if this agent is the first to use that.
+	// firstMountTime is when the kubelet created the runtime directory, or zero.
 	firstMountTime time.Time
 	// hasDisabledConfigs means that disableOverridingConfigs has run.
 	hasDisabledConfigs bool
@@ -70,7 +71,7 @@ func newAgent(values *options, server *kubeapi.Client, logger *slog.Logger) (*ag
 	shared.Logger = logger
 	keyFile, err := supervisor.CreateMemoryFile()
 	return &agent{
-		environment: shared, client: client.New(values.runtimeDirectory), firstMountTime: readFirstMountTime(values.runtimeDirectory),
+		environment: shared, client: client.New(values.runtimeDirectory),
 		record: &clusterRecord{environment: shared}, label: &siteLabel{environment: shared},
 		keys: &keyStore{environment: shared, file: keyFile}, foreignSandboxSignal: make(chan struct{}, 1),
 		pod: &rollout.Pod{
@@ -87,6 +88,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 	ctx, cancel := a.delayTermination(ctx)
 	defer cancel()
 	go a.watchRemovalTaints(ctx)
+	a.loadFirstMountTime()
 	a.mounts, err = nodefs.OpenMounts(nodefs.Layout{
 		NodePaths:     a.options.nodePaths,
 		DataDirectory: a.options.dataDirectory, DataParentDirectory: a.options.dataParentDirectory,
@@ -101,7 +103,7 @@ func (a *agent) manageNode(ctx context.Context) (err error) {
 		a.lock.Close()
 	}()
 	a.watchPools(ctx)
-	go a.restartForeignSandboxes(ctx)
+	go a.restartForeignSandboxes(ctx, cni.ResultDirectory)
 	if a.lock.TryAcquire() {
 		// The node must not start pods with another allocator while this pod waits for the API server.
 		a.LogWarning(a.disableOverridingConfigs())

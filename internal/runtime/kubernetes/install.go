@@ -56,7 +56,7 @@ func (a *agent) disableOverridingConfigs() error {
 		a.Logger.Warn("disabled the network configurations that took precedence over Ringlet's; recreate the pods "+
 			"that they attached before Ringlet was installed, since their addresses may be duplicates", "files", names)
 	}
-	// The first pass completes that of an agent that has crashed.
+	// The first signal continues the work of an earlier agent.
 	if (len(names) > 0 || !a.hasDisabledConfigs) && config.Path != "" && !a.options.mayHaveImportedPods() {
 		wakeup.SendSignal(a.foreignSandboxSignal)
 	}

@@ -1,6 +1,7 @@
 package cniconfig
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -47,5 +48,5 @@ func ListForeignSandboxes(resultDirectory string) []ForeignSandbox {
 		}
 	}
 	maps.DeleteFunc(foreignByID, func(id string, _ ForeignSandbox) bool { return isIntendedByID[id] })
-	return slices.Collect(maps.Values(foreignByID))
+	return slices.SortedFunc(maps.Values(foreignByID), func(left, right ForeignSandbox) int { return cmp.Compare(left.ID, right.ID) })
 }
