@@ -3,6 +3,7 @@ package routetable
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -15,7 +16,8 @@ import (
 // to that host. The kernel has no IPv6 route with an IPv4 gateway.
 var NextHopPrefix = netip.MustParsePrefix("fe80::82:0:0/96")
 
-const linkLocalPrefixLength = 64
+// infiniteLifetime is the kernel's INFINITY_LIFE_TIME. With an int of 32 bits it is 68 years.
+const infiniteLifetime = min(math.MaxUint32, math.MaxInt)
 
 // DeriveNextHop returns the link-local address that AddNextHops gives the host with the IPv4 address endpoint.
 func DeriveNextHop(endpoint netip.Addr) netip.Addr { return embedAddress(NextHopPrefix, endpoint) }
@@ -33,8 +35,11 @@ func (t *Table) AddNextHops(isEndpoint func(netip.Prefix) bool) error {
 	hasAdded := false
 	for _, address := range addresses {
 		if endpoint, _ := netipx.FromStdIPNet(address.IPNet); isEndpoint(endpoint) && !endpoint.Addr().IsLoopback() {
-			prefix := netip.PrefixFrom(DeriveNextHop(endpoint.Addr()), linkLocalPrefixLength)
-			if addErr := t.handle.AddrReplace(newLink(address), &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD}); addErr != nil {
+			// The address must not become the source of link-local connections, such as BGP sessions. The kernel avoids
+			// an address without a preferred lifetime, and BIRD one whose prefix lacks the neighbor.
+			prefix := netip.PrefixFrom(DeriveNextHop(endpoint.Addr()), 128)
+			nextHop := &netlink.Addr{IPNet: netipx.PrefixIPNet(prefix), Flags: unix.IFA_F_NODAD | unix.IFA_F_NOPREFIXROUTE, ValidLft: infiniteLifetime}
+			if addErr := t.handle.AddrReplace(newLink(address), nextHop); addErr != nil {
 				err = fmt.Errorf("add %s to the interface of %s, on which IPv6 must be enabled: %w", prefix, endpoint.Addr(), addErr)
 			} else {
 				hasAdded = true

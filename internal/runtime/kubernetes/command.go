@@ -181,6 +181,7 @@ func newBGPCommand(values *options) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&speaker.NodeName, "node", "", "the node's name")
+	flags.StringVar(&speaker.PodName, "pod", "", "the pod's name")
 	flags.TextVar(&speaker.HostIP, "host-ip", netip.Addr{}, "the node's address")
 	flags.StringVar(&encodedValues, "values", "", "the chart's value routing.bgp, as `JSON`")
 	flags.StringVar(&speaker.PasswordFile, "password-file", "", "`file` with the password of every session")

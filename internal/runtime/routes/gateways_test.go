@@ -55,7 +55,7 @@ func TestDeletedNextHopReturnsAtOnce(t *testing.T) {
 	f := newFixture(t)
 	f.enableIPv6()
 	f.applyChanges(netwatch.Changes{})
-	f.applyChanges(f.awaitChanges("ip address delete fe80::82:c000:201/64 dev uplink"))
+	f.applyChanges(f.awaitChanges("ip address delete fe80::82:c000:201/128 dev uplink"))
 	require.Equal(t, "fe80::82:c000:201\n", f.listNextHops())
 }
 

@@ -31,9 +31,10 @@ const (
 
 // Speaker configures and supervises one BIRD.
 type Speaker struct {
-	Values   Values
-	NodeName string
-	HostIP   netip.Addr
+	Values Values
+	// PodName may be "".
+	NodeName, PodName string
+	HostIP            netip.Addr
 	// PasswordFile is the mounted Secret, or "".
 	PasswordFile string
 	// RuntimeDirectory is the daemon's. PrivateDirectory holds the configuration and the readiness marker.
@@ -59,6 +60,7 @@ func (s *Speaker) getConfigPath() string { return filepath.Join(s.PrivateDirecto
 
 // Run returns nil after ctx has ended. After an error the kubelet restarts the container, and the routes stay.
 func (s *Speaker) Run(ctx context.Context) error {
+	nodefs.RecordFirstMountTime(s.RuntimeDirectory) // The agent needs it.
 	lock, err := s.takeOverLock(ctx)
 	if err != nil {
 		return err
@@ -88,22 +90,36 @@ func (s *Speaker) Run(ctx context.Context) error {
 		case <-process.Exited:
 			return errors.Join(errors.New("BIRD has exited"), process.Err)
 		case <-ctx.Done():
-			return s.withdrawIfRemoved(context.WithoutCancel(ctx), process, lock)
+			return s.withdrawUnlessReplaced(context.WithoutCancel(ctx), process, lock)
 		case <-time.After(supervisor.CheckInterval):
 		}
 		sessions, err := bird.ListSessions(s.getSocketPath())
 		if err != nil {
 			return fmt.Errorf("BIRD does not answer: %w", err)
 		}
-		// One dead uplink must not halt a rollout, but values with which no session works must.
-		isReady := slices.ContainsFunc(sessions, func(session bird.Session) bool { return session.IsEstablished })
-		err = nodefs.SetMarker(filepath.Join(s.PrivateDirectory, "ready"), isReady)
-		if len(sessions) == 0 {
-			err = errors.Join(err, errors.New("this pod is not ready, because routing.bgp.peers gives its node no router; "+
-				"check each nodeSelector, and the node's default routes"))
-		}
-		s.LogWarning(errors.Join(err, s.reconfigure(ctx)))
+		problem := checkSessions(sessions, s.facts.Blocks)
+		err = nodefs.SetMarker(filepath.Join(s.PrivateDirectory, "ready"), problem == nil)
+		s.LogWarning(errors.Join(problem, err, s.reconfigure(ctx)))
 	}
+}
+
+// checkSessions returns an error unless each family of the cluster has an established session. One dead uplink must not
+// halt a rollout, but values that leave a family without routes must. Every cluster has IPv4, even if blocks is unknown.
+func checkSessions(sessions []bird.Session, blocks []netip.Prefix) error {
+	families := []string{"ipv4"}
+	if slices.ContainsFunc(blocks, func(block netip.Prefix) bool { return block.Addr().Is6() }) {
+		families = append(families, "ipv6")
+	}
+	for _, family := range families {
+		if !slices.ContainsFunc(sessions, func(session bird.Session) bool {
+			_, hasFamily := session.ImportedCounts[family]
+			return session.IsEstablished && hasFamily
+		}) {
+			return fmt.Errorf("this pod is not ready, because no %s session is established; check the address, asn and "+
+				"nodeSelector of each entry of routing.bgp.peers, and the node's default routes", family)
+		}
+	}
+	return nil
 }
 
 // takeOverLock ends the BIRD of a pod that has outlived its DaemonSet.
@@ -119,12 +135,16 @@ func (s *Speaker) takeOverLock(ctx context.Context) (*supervisor.Lock, error) {
 	return lock, lock.TakeOver(ctx, supervisor.LivenessTimeout)
 }
 
-// withdrawIfRemoved removes BIRD's routes if no pod will follow this one. They would otherwise stay in the kernel.
-// Kubernetes deletes the pods of all nodes at once, so it first waits until the daemon no longer needs those routes.
-func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Process, lock *supervisor.Lock) error {
+// withdrawUnlessReplaced removes BIRD's routes if no pod will follow this one. They would otherwise stay in the kernel,
+// and in the routers even after the node's addresses have moved.
+func (s *Speaker) withdrawUnlessReplaced(ctx context.Context, process *supervisor.Process, lock *supervisor.Lock) error {
+	if s.Server.IsNodeStopping(ctx, s.NodeName, s.PodName) {
+		return s.withdrawRoutes(process)
+	}
 	if !s.Server.IsDaemonSetRemoved(ctx, "ringlet-bgp") {
 		return nil
 	}
+	// Kubernetes deletes the pods of all nodes at once, while their daemons may still need the routes.
 	for time.Since(s.dependencyTime) < supervisor.LivenessTimeout {
 		if lock.IsRequested() || process.HasExited() {
 			return nil
@@ -133,6 +153,11 @@ func (s *Speaker) withdrawIfRemoved(ctx context.Context, process *supervisor.Pro
 		supervisor.SleepFor(ctx, time.Second)
 		s.queryDaemon(ctx)
 	}
+	return s.withdrawRoutes(process)
+}
+
+func (s *Speaker) withdrawRoutes(process *supervisor.Process) error {
+	s.Logger.Info("withdrawing the node's routes")
 	process.Stop()
 	return os.RemoveAll(s.getFactsPath())
 }

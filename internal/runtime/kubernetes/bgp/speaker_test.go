@@ -2,9 +2,11 @@ package bgp
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -23,6 +25,7 @@ import (
 	"golang.org/x/sys/unix"
 	"k8s.io/client-go/rest"
 
+	"ringlet/internal/api"
 	"ringlet/internal/api/client"
 	"ringlet/internal/platform/bird"
 	"ringlet/internal/platform/netns/netnstest"
@@ -30,7 +33,6 @@ import (
 	"ringlet/internal/runtime/kubernetes/kubeapi"
 	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/supervisor"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -43,12 +45,23 @@ const (
 
 // fixture is a node in the network namespace of the test's thread, with an uplink to a router.
 type fixture struct {
-	t             *testing.T
-	directory     string
-	router        netnstest.Namespace
-	server        *kubeapi.Client
-	isNodeDeleted atomic.Bool
+	t         *testing.T
+	directory string
+	router    netnstest.Namespace
+	server    *kubeapi.Client
+	objects   atomic.Pointer[apiObjects]
+	// blocks are those that the daemon reports. It does not answer if there are none.
+	blocks []netip.Prefix
 }
+
+// apiObjects is the state of the API server. podStatusCode, unless 0, fails each request for the pod.
+type apiObjects struct {
+	isPodDeleted, isNodeDeleted bool
+	podStatusCode               int
+}
+
+// firstMountTime is when the kubelet has created each speaker's runtime directory.
+var firstMountTime = time.Unix(1_700_000_000, 0)
 
 func newFixture(t *testing.T) *fixture {
 	prerequisite.RequirePrograms(t, "bird")
@@ -57,11 +70,19 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	f := &fixture{t: t, directory: directory}
+	f.objects.Store(&apiObjects{isPodDeleted: true})
 	// The client dials on other threads, so the server listens outside the node's namespace.
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if f.isNodeDeleted.Load() && strings.Contains(request.URL.Path, "/nodes/") {
+		writer.Header().Set("Content-Type", "application/json")
+		switch objects, isPod := f.objects.Load(), strings.Contains(request.URL.Path, "/pods/"); {
+		case objects.isNodeDeleted && strings.Contains(request.URL.Path, "/nodes/"):
 			writer.WriteHeader(http.StatusNotFound)
-		} else {
+			_, _ = fmt.Fprint(writer, `{"kind": "Status", "apiVersion": "v1", "status": "Failure", "code": 404, "reason": "NotFound"}`)
+		case isPod && objects.podStatusCode != 0:
+			writer.WriteHeader(objects.podStatusCode)
+		case isPod && objects.isPodDeleted:
+			_, _ = fmt.Fprint(writer, `{"metadata": {"deletionTimestamp": "2030-01-01T00:00:00Z"}}`)
+		default:
 			_, _ = fmt.Fprint(writer, `{"metadata": {"labels": {"rack": "a"}}}`)
 		}
 	}))
@@ -97,11 +118,22 @@ func (f *fixture) startRouter(neighbor, family string) string {
 }
 
 // startSpeaker returns once BIRD has learned ownCIDR. stopSpeaker has the effect of a SIGTERM to the pod.
-func (f *fixture) startSpeaker(peer Peer) (_ *Speaker, stopSpeaker func()) {
+func (f *fixture) startSpeaker(peers ...Peer) (_ *Speaker, stopSpeaker func()) {
 	directory, err := os.MkdirTemp(f.directory, "")
 	require.NoError(f.t, err)
+	require.NoError(f.t, os.Chtimes(directory, time.Time{}, firstMountTime))
+	if len(f.blocks) > 0 {
+		listener, err := net.Listen("unix", api.GetSocketPath(directory))
+		require.NoError(f.t, err)
+		f.t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			_ = http.Serve(listener, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				_ = json.NewEncoder(writer).Encode(api.Status{ClusterID: "1", CIDR: netip.MustParsePrefix("10.32.0.0/12"), AddedCIDRs: f.blocks})
+			}))
+		}()
+	}
 	speaker := &Speaker{
-		Values: Values{LocalASN: 64512, HoldTimeSeconds: 240, Peers: []Peer{peer}}, NodeName: "a", HostIP: netip.MustParseAddr(nodeAddress),
+		Values: Values{LocalASN: 64512, HoldTimeSeconds: 240, Peers: peers}, NodeName: "a", PodName: "bgp", HostIP: netip.MustParseAddr(nodeAddress),
 		RuntimeDirectory: directory, PrivateDirectory: directory, Server: f.server, DaemonClient: client.New(directory),
 	}
 	speaker.Logger = slog.New(slog.DiscardHandler)
@@ -179,19 +211,62 @@ func TestBIRDLearnsACIDRThatFollowsABurstOfRoutes(t *testing.T) {
 	f.waitForReply(socketPath, "show route table own_ipv4", addedCIDR)
 }
 
-func TestRouterDropsTheRoutesOfADeletedNode(t *testing.T) {
-	f := newFixture(t)
-	routerSocketPath := f.startRouter(nodeAddress, "ipv4")
-	_, stopSpeaker := f.startSpeaker(Peer{Address: routerAddress, ASN: 65000})
-	f.waitForReply(routerSocketPath, "show route", ownCIDR)
-	f.isNodeDeleted.Store(true)
-	stopSpeaker()
-	f.waitForReply(routerSocketPath, "show protocols", "Passive")
-	var violation error
-	if strings.Contains(queryBIRD(routerSocketPath, "show route"), ownCIDR) {
-		violation = errors.New("the router keeps the route to the deleted node")
+func TestRouterKeepsTheRoutesOnlyForAReplacedPod(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		objects     apiObjects
+		keepsRoutes bool
+	}{
+		"rollout":                             {apiObjects{isPodDeleted: true}, true},
+		"rollback that removes the Role":      {apiObjects{podStatusCode: http.StatusForbidden}, true},
+		"throttled rollout":                   {apiObjects{podStatusCode: http.StatusTooManyRequests}, true},
+		"shutdown":                            {apiObjects{}, false},
+		"shutdown without the API server":     {apiObjects{podStatusCode: http.StatusBadGateway}, false},
+		"deleted node":                        {apiObjects{isPodDeleted: true, isNodeDeleted: true}, false},
+		"deleted node with its revoked token": {apiObjects{podStatusCode: http.StatusUnauthorized}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			routerSocketPath := f.startRouter(nodeAddress, "ipv4")
+			_, stopSpeaker := f.startSpeaker(Peer{Address: routerAddress, ASN: 65000})
+			f.waitForReply(routerSocketPath, "show route", ownCIDR)
+			f.objects.Store(&test.objects)
+			stopSpeaker()
+			f.waitForReply(routerSocketPath, "show protocols", "Passive")
+			require.Equal(t, test.keepsRoutes, strings.Contains(queryBIRD(routerSocketPath, "show route"), ownCIDR))
+		})
 	}
-	knownbug.ExpectFailure(t, "N561", violation, "keeps the route")
+}
+
+func TestSpeakerIsReadyOnlyWithASessionOfEachFamily(t *testing.T) {
+	for name, test := range map[string]struct {
+		neighbor, family, block string
+		isReady                 bool
+	}{
+		"IPv4 session in an IPv4 cluster":      {nodeAddress, "ipv4", "10.32.0.0/12", true},
+		"IPv4 session in a dual-stack cluster": {nodeAddress, "ipv4", "fd00:32::/64", false},
+		"IPv6 session in a dual-stack cluster": {nodeLinkLocalAddress, "ipv6", "fd00:32::/64", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.startRouter(test.neighbor, test.family)
+			f.blocks = []netip.Prefix{netip.MustParsePrefix(test.block)}
+			speaker, _ := f.startSpeaker(Peer{Address: routerAddress, ASN: 65000}, Peer{Address: ipv6Gateway, ASN: 65000})
+			f.waitForReply(speaker.getSocketPath(), "show protocols", "Established")
+			markerPath := filepath.Join(speaker.PrivateDirectory, "ready")
+			// The first check may have listed the sessions earlier.
+			for range 2 {
+				require.NoError(t, nodefs.SetMarker(markerPath, !test.isReady))
+				require.Eventually(t, func() bool { return nodefs.HasMarker(markerPath) == test.isReady }, waitTimeout, supervisor.CheckInterval/20)
+			}
+		})
+	}
+}
+
+func TestSpeakerKeepsTheTimeOfTheFirstMount(t *testing.T) {
+	f := newFixture(t)
+	speaker, _ := f.startSpeaker()
+	require.WithinDuration(t, firstMountTime, nodefs.RecordFirstMountTime(speaker.RuntimeDirectory), 0)
 }
 
 func TestLinkLocalSessionKeepsItsSourceAfterIPv6IsEnabled(t *testing.T) {
@@ -220,5 +295,7 @@ func TestLinkLocalSessionKeepsItsSourceAfterIPv6IsEnabled(t *testing.T) {
 		}
 		return violation != nil || strings.Contains(queryBIRD(routerSocketPath, "show protocols"), "Established")
 	}, waitTimeout, 20*time.Millisecond)
-	knownbug.ExpectFailure(t, "N562", violation, "unknown address "+routetable.DeriveNextHop(netip.MustParseAddr(nodeAddress)).String())
+	require.NoError(t, violation)
+	// Other programs leave the choice to the kernel.
+	f.runScript(`ip -6 route get fe80::82:0:1 dev uplink | grep "src $0 "`, nodeLinkLocalAddress)
 }

@@ -4,12 +4,16 @@ import (
 	"context"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/util/wait"
 )
 
 // removalTimeout is well below the default grace period of a pod, which is 30 s.
 const removalTimeout = 10 * time.Second
+
+// shutdownTimeout is well below the 10 s that a kubelet commonly gives critical pods at a shutdown.
+const shutdownTimeout = 5 * time.Second
 
 // IsAbsent reports whether err is the API server's own statement that an object does not exist. A proxy's 404 is not.
 func IsAbsent(err error) bool {
@@ -26,4 +30,30 @@ func (c *Client) IsDaemonSetRemoved(ctx context.Context, name string) (isRemoved
 		return isRemoved || err == nil, nil
 	})
 	return isRemoved
+}
+
+// IsNodeStopping reports whether a signal to the pod podName is due to the end of its node, and not to its replacement.
+// A replacement begins with the pod's deletion, of which the kubelet has just heard from the API server. A shutdown
+// deletes no pod, and needs no API server. podName may be "", which counts as deleted.
+func (c *Client) IsNodeStopping(ctx context.Context, nodeName, podName string) (isStopping bool) {
+	_ = wait.PollUntilContextTimeout(ctx, MinInterval, shutdownTimeout, true, func(ctx context.Context) (bool, error) {
+		var err error
+		if podName != "" {
+			var pod corev1.Pod
+			pod, err = sendRequest[corev1.Pod](ctx, c, c.core.Get().Namespace(c.namespace).Resource("pods").Name(podName))
+			if isStopping = err == nil && pod.DeletionTimestamp == nil; isStopping {
+				return true, nil
+			}
+		}
+		if err == nil || IsAbsent(err) {
+			_, err = c.GetNode(ctx, nodeName)
+			isStopping = IsAbsent(err)
+			return true, nil
+		}
+		// A rollback can remove the permission, and a large rollout can be throttled. The status 401 means
+		// that the pod's object is gone, as it is soon after that of its Node.
+		isStopping = !apierrors.IsForbidden(err) && !apierrors.IsTooManyRequests(err)
+		return !isStopping || apierrors.IsUnauthorized(err), nil
+	})
+	return isStopping
 }

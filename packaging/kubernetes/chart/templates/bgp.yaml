@@ -40,6 +40,7 @@ spec:
           command: [ringlet-kubernetes, bgp]
           args:
             - --node=$(NODE_NAME)
+            - --pod=$(POD_NAME)
             - --host-ip=$(HOST_IP)
             - {{ print "--values=" (toJson $values) | quote }}
             {{- if $bgp.passwordSecret }}
@@ -47,6 +48,7 @@ spec:
             {{- end }}
           env:
             - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
             - {name: POD_NAMESPACE, value: {{ quote .Release.Namespace }}}
             - {name: API_SERVER_URL, value: {{ quote .Values.apiServer }}}
@@ -78,5 +80,14 @@ metadata: {name: ringlet-bgp-{{ .Release.Namespace }}}
 rules:
   - {apiGroups: [""], resources: [nodes], verbs: [get]}
 ---
-{{ include "ringlet.binding" (dict "kind" "ClusterRole" "account" "ringlet-bgp" "namespace" .Release.Namespace) }}
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: ringlet-bgp-{{ .Release.Namespace }}, namespace: {{ .Release.Namespace }}}
+rules:
+  # A stopping pod reads its own object, to tell its replacement from a shutdown of the node.
+  - {apiGroups: [""], resources: [pods], verbs: [get]}
+{{- range list "Role" "ClusterRole" }}
+---
+{{ include "ringlet.binding" (dict "kind" . "account" "ringlet-bgp" "namespace" $.Release.Namespace) }}
+{{- end }}
 {{- end }}
