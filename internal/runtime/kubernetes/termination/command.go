@@ -65,6 +65,7 @@ func NewCommand(serverURL, namespace *string) *cobra.Command {
 // runReporters runs a result of createReporter until ctx ends, and replaces it whenever the file at kubeconfigPath
 // changes: Cluster API rotates the credentials in that file, and a client reads them only once. kubeconfigPath may be "".
 func runReporters(ctx context.Context, kubeconfigPath string, createReporter func() (*Reporter, error)) error {
+	var previous *Reporter
 	for ctx.Err() == nil {
 		loaded, _ := os.ReadFile(kubeconfigPath) // createReporter reports an unreadable file.
 		reporter, err := createReporter()
@@ -81,7 +82,11 @@ func runReporters(ctx context.Context, kubeconfigPath string, createReporter fun
 				}
 			}
 		}()
+		if previous != nil {
+			reporter.failureTime = previous.failureTime
+		}
 		reporter.Run(lifetime)
+		previous = reporter
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package termination
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,4 +63,34 @@ func TestReporterUsesTheCredentialsOfARotatedKubeconfig(t *testing.T) {
 	cancel()
 	require.NoError(t, <-result)
 	require.Equal(t, 2, reporterCount)
+}
+
+func TestRotatedKubeconfigKeepsTheTimeoutOfFailingReports(t *testing.T) {
+	path, failureTime := filepath.Join(t.TempDir(), "kubeconfig"), time.Now().Add(-reportTimeout/2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var reporters []*Reporter
+	var passCount atomic.Int32
+	require.NoError(t, runReporters(ctx, path, func() (*Reporter, error) {
+		isFirst := len(reporters) == 0
+		// No list of the machines succeeds. A pass reads the policy, which is absent.
+		reporter := newTestReporter(t, func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case !strings.HasSuffix(request.URL.Path, "/"+testOptions.PolicyName):
+			case isFirst:
+				_ = os.WriteFile(path, []byte("rotated"), 0o600)
+			case passCount.Add(1) > 2:
+				cancel()
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			writer.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(writer, `{"kind": "Status", "apiVersion": "v1", "status": "Failure", "code": 404, "reason": "NotFound"}`)
+		})
+		if isFirst {
+			reporter.failureTime = failureTime
+		}
+		reporters = append(reporters, reporter)
+		return reporter, nil
+	}))
+	require.Equal(t, failureTime, reporters[len(reporters)-1].failureTime)
 }

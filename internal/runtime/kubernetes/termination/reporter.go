@@ -118,6 +118,7 @@ func (r *Reporter) Uninstall(ctx context.Context) error {
 func (r *Reporter) reconcileMachines(ctx context.Context) (releasedCount int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
+	isSynced := r.machines.HasSynced()
 	items := r.machines.GetStore().List()
 	guardedFinalizer, err := r.readGuardedFinalizer(ctx)
 	if err != nil {
@@ -130,6 +131,10 @@ func (r *Reporter) reconcileMachines(ctx context.Context) (releasedCount int, _ 
 		if len(selected[next]) < maxPatchCount && (next != actionBind || r.findMachineID(m) != "") {
 			selected[next] = append(selected[next], m)
 		}
+	}
+	// A reporter that has replaced another starts with an empty cache.
+	if isSynced && len(selected[actionReport]) == 0 {
+		r.failureTime = time.Time{}
 	}
 	released, err := r.reportMachines(ctx, selected[actionReport])
 	released = append(released, selected[actionRelease]...)
@@ -167,7 +172,6 @@ func (r *Reporter) findMachineID(m *machine) string {
 // reportMachines returns those of terminated that no longer need the reporter's finalizer.
 func (r *Reporter) reportMachines(ctx context.Context, terminated []*machine) ([]*machine, error) {
 	if len(terminated) == 0 {
-		r.failureTime = time.Time{}
 		return nil, nil
 	}
 	err := r.recordTerminations(ctx, terminated)
