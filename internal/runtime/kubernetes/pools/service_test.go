@@ -46,11 +46,24 @@ func TestOnlyAServedPodStartsWithoutTheAPIServer(t *testing.T) {
 	n.waitForView(func(state *viewState) bool { return state.isWatchOpen })
 	require.Equal(t, redPool, n.startPod("shop", "1", ""))
 	require.Equal(t, defaultPool, n.startPod("plain", "2", ""))
-	n.stopServer(func(o *objects) { o.isDown, o.allocations = true, nil })
+	// The daemon lists no allocation for this pod, as after a refusal.
+	require.Equal(t, defaultPool, n.startPod("failed", "5", ""))
+	n.editObjects(func(o *objects) {
+		o.allocations = []api.Allocation{
+			{ID: "cni/pods/1/eth0", Pool: "red", Attributes: api.Attributes{Name: "shop/web"}},
+			{ID: "cni/pods/2/eth0", Attributes: api.Attributes{Name: "plain/web"}},
+		}
+	})
+	n.stopServer(func(o *objects) { o.isDown = true })
+	require.Eventually(t, func() bool {
+		return n.startPod("shop", "1", "") == redPool && n.startPod("plain", "2", "") == defaultPool
+	}, waitTimeout, pollInterval)
+	n.editObjects(func(o *objects) { o.allocations = nil })
 	for range 2 {
 		require.Equal(t, redPool, n.startPod("shop", "1", ""))
 		require.Equal(t, defaultPool, n.startPod("plain", "2", ""))
 		require.Equal(t, redPool, n.startPod("earlier", "3", ""))
+		require.Contains(t, n.startPod("failed", "5", ""), unknown)
 		for _, namespace := range []string{"shop", "plain", "earlier", "new"} {
 			require.Contains(t, n.startPod(namespace, "4", ""), unknown, namespace)
 			require.Contains(t, n.startPod(namespace, "", ""), unknown, namespace)
