@@ -172,6 +172,12 @@ func TestGatewayIsSharedAndNeverAllocated(t *testing.T) {
 	require.Empty(t, f.host.ListIDs())
 }
 
+func TestUnknownIPAMOptionIsRefused(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, `--ipam-opt "pools" is unknown, expected only pool=NAME`, f.sendCall("RequestPool", `{"Options":{"pools":"red"}}`).Err)
+	require.Empty(t, f.sendCall("RequestPool", `{"Options":{"com.docker.network.ipam.serial":"true"}}`).Err)
+}
+
 // The driver would refuse a replayed request as a second claim of its address.
 func TestDriverAsksForNoReplay(t *testing.T) {
 	capabilities, err := newFixture(t).listMethods()["IpamDriver.GetCapabilities"].decodeAndCall(nil, caller{})

@@ -37,6 +37,18 @@ func TestIPv6AddressSharesOnlyTheAllocationOfItsEndpoint(t *testing.T) {
 	require.Contains(t, ipv6("fd00::9", endpointOptions).Err, "in use")
 }
 
+func TestIPv6AddressSharesTheAllocationThatItsEndpointHasJustGot(t *testing.T) {
+	f := newGrownFixture(t)
+	ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")
+	f.host.networkIDs = []string{"created"}
+	require.Equal(t, "10.32.0.2/24", ipv4("", endpointOptions).Address)
+	require.Equal(t, reply{Address: "fd00::2/64"}, ipv6("fd00::2", endpointOptions))
+	require.Contains(t, ipv6("fd00::2", endpointOptions).Err, "in use")
+	require.Equal(t, 1, f.countHeldAfterRelease(configurationDelay))
+	require.Empty(t, f.sendAddressCall("ReleaseAddress", "fd00::2", "null").Err)
+	require.Empty(t, f.host.ListIDs())
+}
+
 func TestSharedAllocationLastsUntilBothAddressesAreReleased(t *testing.T) {
 	f := newGrownFixture(t)
 	ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")

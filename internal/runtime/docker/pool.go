@@ -3,7 +3,9 @@ package docker
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"ringlet/internal/core/block"
@@ -15,6 +17,8 @@ const (
 	// poolNameSeparator precedes the block.Pool.Name in a PoolID, which is the value of the --ipam-opt poolOption.
 	poolNameSeparator = "@"
 	poolOption        = "pool"
+	// engineOptionPrefix starts the options that Docker itself may add, as in a Swarm.
+	engineOptionPrefix = "com.docker."
 )
 
 // pool is the subnet of a network: the IPv6 prefix, or a prefix that contains whole blocks.
@@ -50,6 +54,11 @@ func parsePool(plan *block.Plan, text string) (pool, error) {
 
 // findNamedPool returns the pool of the plan that a RequestPool names, or nil.
 func findNamedPool(plan *block.Plan, call methodCall) (*block.Pool, error) {
+	for _, option := range slices.Sorted(maps.Keys(call.Options)) {
+		if option != poolOption && !strings.HasPrefix(option, engineOptionPrefix) {
+			return nil, fmt.Errorf("--ipam-opt %q is unknown, expected only %s=NAME", option, poolOption)
+		}
+	}
 	name, err := block.ParsePoolName(call.Options[poolOption])
 	named := plan.FindPool(name)
 	if err == nil && named == nil && name != block.DefaultPool {
