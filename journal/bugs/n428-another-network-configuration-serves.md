@@ -32,4 +32,6 @@
 
 The tests are `TestPodThatOvertookRingletRestartsOnANodeThatJoinsAfterTheImport` and `TestPodThatOvertookAReplacedRingletPodRestarts`, with the controls `TestImportedPodKeepsRunning` and `TestPodThatAnEarlierAgentHasSparedKeepsRunning`. The cost: after an installation whose pods never ran, the next one in that boot restarts the pods that have started since.
 
-**Open.** A first Ringlet pod that was never scheduled leaves nothing on the node, which then equals one that a wider `nodeSelector` has just added, whose pods must stay. An agent that writes to the runtime directory and crashes before its first pass also loses the time. The expected failure is `TestPodThatOvertookAnUnscheduledRingletPodRestarts`.
+**Fourth fix.** See [N641](n641-one-pass-over-foreign-sandboxes.md).
+
+**Open.** A first Ringlet pod that was never scheduled leaves nothing on the node, which then equals one that a wider `nodeSelector` has just added, whose pods must stay. The expected failure is `TestPodThatOvertookAnUnscheduledRingletPodRestarts`.

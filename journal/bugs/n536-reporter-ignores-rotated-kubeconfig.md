@@ -8,6 +8,6 @@
 
 **Fix.** `runReporters` compares the file twice a second, and replaces the reporter when it changes. That also covers a new certificate authority or server address.
 
-**Cost.** Each rotation lists the machines and Nodes again, and restarts the 10 minutes.
+**Cost.** Each rotation lists the machines and Nodes again. It also restarted the 10 minutes, which was [N646](n646-rotation-restarts-report-timeout.md).
 
 **Test.** `TestReporterUsesTheCredentialsOfARotatedKubeconfig`.
