@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/platform/wakeup"
+	"ringlet/internal/protocol/view"
 	"ringlet/internal/runtime/companion"
 	"ringlet/internal/runtime/routes"
 	"ringlet/internal/runtime/routes/feed"
@@ -34,7 +35,13 @@ func (i *instance) watchRoutes() {
 }
 
 func (i *instance) watchCompanions() {
-	i.routeWatch.companions.Run(i.lifetime, i.config.BGPSocket, i.config.Storage.RuntimeDirectory)
+	i.routeWatch.companions.Run(i.lifetime, i.config.BGPSocket, i.config.Storage.RuntimeDirectory, func() []api.HostRoutes {
+		if !wakeup.IsClosed(i.verified) {
+			return nil
+		}
+		neighbors, _ := queryLoop(i, func() []api.HostRoutes { return view.ListNeighborRoutes(i.node) }) // It fails only at a stop.
+		return neighbors
+	})
 }
 
 // installRoutes serves --install-routes and --masquerade for the instance's lifetime. It

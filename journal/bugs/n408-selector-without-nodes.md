@@ -12,6 +12,13 @@
 
 **Cost.** Such an upgrade lists the Nodes, and can no longer serve to stop every daemon.
 
-**Still open.** `helm template` and Argo CD give the chart no Node to compare. A deleted pod could keep serving while its DaemonSet selects no node, but it would read the same after the intended removal of the last node's label, and must then stop. That was not built.
+**Second fix.** `helm template` and Argo CD give the chart no Node to compare. So a deleted pod now keeps serving while its DaemonSet selects no node, and has another selector than the pod. The second condition tells this from the intended removal of the last node's label. The pods of `ringlet-bgp` do the same. The controller counts the nodes only after it has deleted the pods, so they also wait for that. The tests are `TestDeletedPodServesWhileANewSelectorMatchesNoNode`, `TestDeletedSpeakerRunsWhileANewSelectorMatchesNoNode` and that step. It costs a stopping pod up to three more requests.
+
+| Rejected | Why |
+|---|---|
+| A hook that must be scheduled with the new selector | Argo CD also runs it at the first installation, when no node may match yet. |
+| An admission policy with the selected Nodes as its parameters | Its binding would have to take effect before the DaemonSet's update, and nothing orders them. |
+
+**Still open.** A node that reboots before the selector is corrected gets no Ringlet pod, because Kubernetes starts no deleted pod. Only a refusal of the update could prevent that. The step's expected failure shows that the chart cannot refuse it.
 
 The tester also saw once that a wrong `cni.configDirectory` passes, and leaves nodes that join later `NotReady`. A Node does not name its runtime's directory, so a wrong one looks like a correction. No fix was tried for that.

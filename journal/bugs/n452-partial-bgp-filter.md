@@ -8,6 +8,10 @@
 
 **Fix.** A host that has a neighbor, and has learned no route of a family, reports a routing problem.
 
-**Test.** The step "filter that rejects the nodes' routes" of `TestChartConnectsRoutedSitesWithBGP`, which ends with the expected failure.
+**Second fix.** Each daemon asks BIRD for a route to the shortest and the longest CIDR of each neighbor, in each family, and reports one that three polls in a row have lacked. Comparing the whole ring would cost each host more as the fleet grows, and raise false alarms in each split. A neighbor is reachable, and every host is the neighbor of others, so they notice a filter that rejects one host or a range of lengths.
 
-**Still open.** One learned route suffices, and so does a default route. So a filter that rejects one node or one prefix length shows only in `ringlet check --connectivity`. Comparing BIRD's table with the ring would find the first kind, at a cost per host that grows with the fleet, and with false alarms after each grant and in each split. Behind a default route, only a probe can tell.
+**Tests.** `TestLastingLackOfANeighborsRouteIsAProblem`, and the step "filter that rejects the nodes' routes" of `TestChartConnectsRoutedSitesWithBGP`.
+
+**Cost.** With `bgp-socket`, one scan of the ring and up to four commands per neighbor every 5 s. A host without a session now also fails `check` on its neighbors.
+
+**Still open.** Behind a default route or an aggregate, BIRD's tables are the same whether or not the router has rejected a route, so only a probe can tell: `ringlet check --connectivity`. The expected failure is `TestRejectedRouteBehindADefaultRouteIsAProblem`.

@@ -16,6 +16,6 @@
 
 **Fourth fix.** CRI-O before 1.30 is older than CNI 1.1.0, which was released in April 2024. The agent refuses that version there, unless the node's configuration has it already. No CRI-O was run. The tests are `TestNetworkConfigMustSuitTheRuntime` and `TestOutdatedCRIOKeepsItsInstalledCNIVersion`.
 
-**Still open.** Later releases of CRI-O and other runtimes are not checked. The CRI reports no CNI versions. With cri-dockerd, the Node names only the release of Docker, so no table can decide. The expected failure is `TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout`.
+**Fifth fix.** The CRI reports no CNI versions, and with cri-dockerd the Node names only the release of Docker, so no table can decide. The runtime now decides itself: the agent writes a `cniVersion` of 1.1.0 as `"cniVersion": "1.0.0", "cniVersions": ["1.1.0"]`. A CNI library before 1.2 ignores that list, and a later one selects 1.1.0. This replaces the fourth fix and its test. A file with a single plugin cannot offer several versions, so there 1.1.0 is refused for every runtime but containerd 2. No CRI-O or cri-dockerd was run. The test is `TestRuntimeThatLacksTheLatestCNIVersionGetsAnEarlierOne`.
 
 **Cost.** One call per plugin and upgrade.

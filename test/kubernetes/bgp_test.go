@@ -1,7 +1,6 @@
 package kubernetes
 
 import (
-	"errors"
 	"os/exec"
 	"slices"
 	"testing"
@@ -137,13 +136,8 @@ func (s *routedSites) pingPod(client, server string) error {
 // checkFilterOfOneNode replaces the filter "import none" of the router, and leaves it with "import all".
 func (s *routedSites) checkFilterOfOneNode() {
 	s.editRouterConfig("s/ipv4 { import none;/ipv4 { import where from != 172.16.1.12;/")
-	s.waitForSessions()
+	s.waitForProblem("a-1", `of the host "a-2"`)
 	require.Error(s.t, s.pingPod("b-1", "a-2"))
-	var violation error
-	if _, err := s.nodes["a-1"].tryCommand("ringlet", "check"); err == nil {
-		violation = errors.New("check passes although the router rejects the routes of a-2")
-	}
-	knownbug.ExpectFailure(s.t, "N452", violation, "check passes")
 	s.editRouterConfig("s/ipv4 { import where [^;]*;/ipv4 { import all;/")
 }
 

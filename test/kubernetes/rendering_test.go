@@ -61,9 +61,22 @@ func (c *cluster) checkNodeSelector() {
 	manifest, err := c.control.tryCommand(append(c.formatInstallCommand(newVersion, "nodeSelector.release=null"), "--dry-run=server")...)
 	require.NoError(c.t, err)
 	require.Equal(c.t, []string{`nodeSelector: {"kubernetes.io/os":"linux"}`}, regexp.MustCompile(`nodeSelector: .*`).FindAllString(manifest, -1))
+
+	// Argo CD applies what the chart renders without access to the cluster.
 	var violation error
 	if renderUpgrade("client", "release=mistyped") == nil {
 		violation = errors.New("without access to the cluster, the chart accepts a nodeSelector that matches no node")
 	}
 	knownbug.ExpectFailure(c.t, "N408", violation, "accepts a nodeSelector that matches no node")
+	setLabel := func(value string) {
+		c.runKubectl("--namespace", "kube-system", "patch", "daemonset/ringlet", "--patch", `{"spec": {"template": {"spec": {"nodeSelector": {"release": `+value+`}}}}}`)
+	}
+	previous := c.runKubectl("--namespace", "kube-system", "get", "pods", "--selector", ringletSelector, "--output", "name")
+	setLabel(`"mistyped"`)
+	c.control.waitForOutput(`"node_selector_matches_no_node":true`, "kubectl", "--namespace", "kube-system", "logs", strings.TrimSpace(previous))
+	c.getAnyNode().runCommand("ringlet", "allocate", "unselected")
+	c.getAnyNode().runCommand("ringlet", "release", "unselected")
+	setLabel("null")
+	c.control.waitForOutput("", "sh", "-c", `! kubectl --namespace kube-system get "$0"`, strings.TrimSpace(previous))
+	c.waitForReadyNodes()
 }

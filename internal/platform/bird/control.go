@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"regexp"
 	"strconv"
 	"strings"
@@ -19,6 +20,8 @@ const commandTimeout = 10 * time.Second
 
 // codePattern matches the start of a reply's line. A space after the code marks the last line.
 var codePattern = regexp.MustCompile(`^[0-9]{4}[- ]`)
+
+var errNetworkNotFound = errors.New("network not found")
 
 // Session is one protocol of the type BGP.
 type Session struct {
@@ -55,7 +58,9 @@ func readReply(lines *bufio.Scanner) (reply []string, _ error) {
 			continue
 		}
 		// The codes from 8000 up are errors.
-		if code >= "8" {
+		if code == "8001 " {
+			return nil, errNetworkNotFound
+		} else if code >= "8" {
 			return nil, errors.New(reply[len(reply)-1])
 		}
 		return reply, nil
@@ -67,6 +72,15 @@ func readReply(lines *bufio.Scanner) (reply []string, _ error) {
 func ListSessions(socketPath string) ([]Session, error) {
 	reply, err := RunCommand(socketPath, "show protocols all")
 	return parseSessions(reply), err
+}
+
+// HasRoute reports whether a route in any of BIRD's tables contains address.
+func HasRoute(socketPath string, address netip.Addr) (bool, error) {
+	_, err := RunCommand(socketPath, "show route for "+address.String()+" table all primary")
+	if errors.Is(err, errNetworkNotFound) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func parseSessions(reply []string) (sessions []Session) {

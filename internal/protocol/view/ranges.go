@@ -52,6 +52,24 @@ func ListLocalRoutes(host *node.Node) []api.HostRoutes {
 	return []api.HostRoutes{routes}
 }
 
+// ListNeighborRoutes returns the routes of the hosts with which host has a link.
+func ListNeighborRoutes(host *node.Node) []api.HostRoutes {
+	var owners []hostid.ID
+	for _, neighbor := range host.Overlay.Neighbors() {
+		if member := epoch.FindConfirmedMember(host.Replica.Epochs(), neighbor.Node); member != nil {
+			owners = append(owners, member.ID)
+		}
+	}
+	if len(owners) == 0 {
+		return nil
+	}
+	var offsets block.Set
+	for record := range host.Replica.Ring().IterateOwnedRanges(owners...) {
+		offsets.AddSpan(record.Span)
+	}
+	return listRoutesIn(host, &offsets)
+}
+
 // ListFleetRoutes returns the routes of every owner, sorted by CompareHosts.
 func ListFleetRoutes(host *node.Node) []api.HostRoutes {
 	return listRoutesIn(host, block.NewSet(host.Replica.Ring().Span()))

@@ -2,6 +2,7 @@
 package companion
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -26,16 +27,20 @@ type Monitor struct {
 
 // bgpState is BIRD's answer to one poll.
 type bgpState struct {
-	sessions []bird.Session
-	err      error
+	sessions      []bird.Session
+	missingRoutes []missingRoute
+	err           error
 }
 
 // Run polls until ctx ends. An empty bgpSocket means that the host needs no BGP session.
-func (m *Monitor) Run(ctx context.Context, bgpSocket, runtimeDirectory string) {
+func (m *Monitor) Run(ctx context.Context, bgpSocket, runtimeDirectory string, listNeighborRoutes func() []api.HostRoutes) {
 	for {
 		if bgpSocket != "" {
-			sessions, err := bird.ListSessions(bgpSocket)
-			m.bgp.Store(&bgpState{sessions, err})
+			state, previous := &bgpState{}, cmp.Or(m.bgp.Load(), &bgpState{})
+			if state.sessions, state.err = bird.ListSessions(bgpSocket); state.err == nil {
+				state.missingRoutes, state.err = findMissingRoutes(bgpSocket, listNeighborRoutes(), previous.missingRoutes)
+			}
+			m.bgp.Store(state)
 		}
 		text, _ := os.ReadFile(api.GetAgentNoticesPath(runtimeDirectory)) // Only a Kubernetes agent writes the file.
 		m.notices.Store(new(strings.FieldsFunc(string(text), func(character rune) bool { return character == '\n' })))
@@ -80,6 +85,9 @@ func (m *Monitor) ListRouteProblems(blocks []netip.Prefix, expectsRoutes bool) (
 	problems = state.checkFamily("IPv4", expectsRoutes)
 	if slices.ContainsFunc(blocks, func(block netip.Prefix) bool { return block.Addr().Is6() }) {
 		problems = append(problems, state.checkFamily("IPv6", expectsRoutes)...)
+	}
+	if len(problems) == 0 {
+		return state.checkNeighborRoutes()
 	}
 	return problems
 }

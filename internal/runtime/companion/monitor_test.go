@@ -35,7 +35,7 @@ func pollOnce(t *testing.T, bgpSocket, runtimeDirectory string) *Monitor {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	var monitor Monitor
-	monitor.Run(ctx, bgpSocket, runtimeDirectory)
+	monitor.Run(ctx, bgpSocket, runtimeDirectory, func() []api.HostRoutes { return nil })
 	return &monitor
 }
 

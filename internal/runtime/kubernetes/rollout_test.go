@@ -245,3 +245,20 @@ func TestCNIVersionThatAChainedPluginLacksHaltsTheRollout(t *testing.T) {
 	next.stop()
 	node.startPod(podSpec{configure: editNetworkConfig("1.0.0", "0.3.1")}).waitUntilReady(t)
 }
+
+func TestEntryWhoseAddFailsInAStandardPluginHaltsTheRollout(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	prerequisite.RequirePrograms(t, "/usr/lib/cni/tuning")
+	t.Parallel()
+	node := newTestNode(t, newFakeAPIServer("Running"), 1, buildExecutables(t))
+	// The plugin saves no settings for a sysctl, so it writes no file.
+	require.NoError(t, os.Symlink("/usr/lib/cni/tuning", node.directory+"/plugins/tuning"))
+	setSysctl := func(name string) podSpec {
+		return podSpec{configure: editNetworkConfig(`"bandwidth"`, `"tuning", "sysctl": {"`+name+`": "500"}`)}
+	}
+	node.startPod(podSpec{}).waitUntilReady(t)
+	next := node.startPod(setSysctl("net.core.absent"))
+	require.False(t, next.waitForReadinessOrLog(t, "/proc/sys/net/core/absent"))
+	next.stop()
+	node.startPod(setSysctl("net.core.somaxconn")).waitUntilReady(t)
+}

@@ -77,10 +77,10 @@ func (a *agent) checkUpgrade(ctx context.Context) error {
 		return err
 	}
 	calls, _, _ := config.ListPluginCalls(a.settings.Runtime) // CheckNodePlugins has returned its error.
-	_, runOnNode := a.mounts.Locate(a.options.pluginDirectory)
+	nodePluginDirectory, runOnNode := a.mounts.Locate(a.options.pluginDirectory)
 	return a.pod.PerformDryRun(ctx, rollout.DryRun{
 		Timeout: a.options.dryRunTimeout, NewRingletCommand: a.newRingletCommand, RunningStatus: status,
-		ExecutableDirectory: a.options.executableDirectory, PluginCalls: calls, RunOnNode: runOnNode,
+		ExecutableDirectory: a.options.executableDirectory, PluginCalls: calls, RunOnNode: runOnNode, NodePluginDirectory: nodePluginDirectory,
 	})
 }
 

@@ -58,7 +58,7 @@ func newTestNode(t *testing.T, fake *fakeAPIServer, number int, executableDirect
 	for _, name := range []string{"run", "data", "plugins"} {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o700))
 	}
-	require.NoError(t, os.WriteFile(directory+"/plugins/bandwidth", nil, 0o700))
+	require.NoError(t, os.WriteFile(directory+"/plugins/bandwidth", []byte("#!/bin/sh\n"), 0o700))
 	return &testNode{t, fake, fake.getNodeAddress(number), directory, executableDirectory}
 }
 

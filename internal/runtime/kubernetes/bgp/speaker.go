@@ -23,6 +23,7 @@ import (
 )
 
 const (
+	daemonSetName = "ringlet-bgp"
 	// labelInterval separates the requests for the Node.
 	labelInterval = time.Minute
 	// gatewayInterval is long, because the kernel lists default routes only with its whole table.
@@ -141,7 +142,8 @@ func (s *Speaker) withdrawUnlessReplaced(ctx context.Context, process *superviso
 	if s.Server.IsNodeStopping(ctx, s.NodeName, s.PodName) {
 		return s.withdrawRoutes(process)
 	}
-	if !s.Server.IsDaemonSetRemoved(ctx, "ringlet-bgp") {
+	s.waitForMatchingSelector(ctx, process, lock)
+	if !s.Server.IsDaemonSetRemoved(ctx, daemonSetName) {
 		return nil
 	}
 	// Kubernetes deletes the pods of all nodes at once, while their daemons may still need the routes.
@@ -154,6 +156,23 @@ func (s *Speaker) withdrawUnlessReplaced(ctx context.Context, process *superviso
 		s.queryDaemon(ctx)
 	}
 	return s.withdrawRoutes(process)
+}
+
+// waitForMatchingSelector keeps BIRD running while a wrong nodeSelector has deleted the pods of all nodes.
+func (s *Speaker) waitForMatchingSelector(ctx context.Context, process *supervisor.Process, lock *supervisor.Lock) {
+	self, err := s.Server.GetPod(ctx, s.PodName)
+	if err != nil {
+		return
+	}
+	backoff := kubeapi.Backoff{Client: s.Server}
+	for wasUnmatched := false; !lock.IsRequested() && !process.HasExited(); wasUnmatched = true {
+		isUnmatched, err := s.Server.HasUnmatchedSelector(ctx, daemonSetName, self.Spec.NodeSelector)
+		if !isUnmatched && (err == nil || !wasUnmatched) {
+			return
+		}
+		s.LogWarning(errors.New("this pod is deleted, but runs BIRD while the chart's nodeSelector matches no node"))
+		supervisor.SleepFor(ctx, backoff.DrawDelay())
+	}
 }
 
 func (s *Speaker) withdrawRoutes(process *supervisor.Process) error {

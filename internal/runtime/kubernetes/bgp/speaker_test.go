@@ -45,19 +45,20 @@ const (
 
 // fixture is a node in the network namespace of the test's thread, with an uplink to a router.
 type fixture struct {
-	t         *testing.T
-	directory string
-	router    netnstest.Namespace
-	server    *kubeapi.Client
-	objects   atomic.Pointer[apiObjects]
+	t                   *testing.T
+	directory           string
+	router              netnstest.Namespace
+	server              *kubeapi.Client
+	objects             atomic.Pointer[apiObjects]
+	unmatchedReplyCount atomic.Int32
 	// blocks are those that the daemon reports. It does not answer if there are none.
 	blocks []netip.Prefix
 }
 
 // apiObjects is the state of the API server. podStatusCode, unless 0, fails each request for the pod.
 type apiObjects struct {
-	isPodDeleted, isNodeDeleted bool
-	podStatusCode               int
+	isPodDeleted, isNodeDeleted, hasUnmatchedSelector bool
+	podStatusCode                                     int
 }
 
 // firstMountTime is when the kubelet has created each speaker's runtime directory.
@@ -78,6 +79,9 @@ func newFixture(t *testing.T) *fixture {
 		case objects.isNodeDeleted && strings.Contains(request.URL.Path, "/nodes/"):
 			writer.WriteHeader(http.StatusNotFound)
 			_, _ = fmt.Fprint(writer, `{"kind": "Status", "apiVersion": "v1", "status": "Failure", "code": 404, "reason": "NotFound"}`)
+		case objects.hasUnmatchedSelector && strings.Contains(request.URL.Path, "/daemonsets/"):
+			f.unmatchedReplyCount.Add(1)
+			_, _ = fmt.Fprint(writer, `{"spec": {"template": {"spec": {"nodeSelector": {"rack": "mistyped"}}}}}`)
 		case isPod && objects.podStatusCode != 0:
 			writer.WriteHeader(objects.podStatusCode)
 		case isPod && objects.isPodDeleted:
@@ -261,6 +265,16 @@ func TestSpeakerIsReadyOnlyWithASessionOfEachFamily(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDeletedSpeakerRunsWhileANewSelectorMatchesNoNode(t *testing.T) {
+	f := newFixture(t)
+	speaker, stopSpeaker := f.startSpeaker()
+	f.objects.Store(&apiObjects{isPodDeleted: true, hasUnmatchedSelector: true})
+	defer f.objects.Store(&apiObjects{isPodDeleted: true})
+	go stopSpeaker()
+	require.Eventually(t, func() bool { return f.unmatchedReplyCount.Load() > 2 }, waitTimeout, 20*time.Millisecond)
+	require.Contains(t, queryBIRD(speaker.getSocketPath(), "show route table own_ipv4"), ownCIDR)
 }
 
 func TestSpeakerKeepsTheTimeOfTheFirstMount(t *testing.T) {

@@ -46,13 +46,13 @@ func (c Config) findObsoleteFile() string {
 // ReplacesOtherFile reports whether Install would replace a network configuration that differs from c.
 func (c Config) ReplacesOtherFile() bool {
 	current, err := os.ReadFile(c.Path)
-	return (err == nil && string(current) != c.Contents) || (c.Path != "" && c.findObsoleteFile() != "")
+	return (err == nil && string(current) != c.formatFile()) || (c.Path != "" && c.findObsoleteFile() != "")
 }
 
 // Install makes the container runtime report the node's network as ready.
 func (c Config) Install() error {
 	if c.Path != "" {
-		if err := nodefs.UpdateFile(c.Path, []byte(c.Contents), 0o644); err != nil {
+		if err := nodefs.UpdateFile(c.Path, []byte(c.formatFile()), 0o644); err != nil {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (c Config) RecordInstallation() error {
 	if c.Path == "" {
 		return nil
 	}
-	return nodefs.SaveJSON(c.getRecordPath(), installedFile{c.Path, c.Contents})
+	return nodefs.SaveJSON(c.getRecordPath(), installedFile{c.Path, c.formatFile()})
 }
 
 // WasInstalled reports whether an agent has ever called RecordInstallation on this node.

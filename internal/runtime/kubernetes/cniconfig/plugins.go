@@ -24,6 +24,8 @@ var (
 	chainedPluginNames = []string{"bandwidth", "firewall", "portmap", "sbr", "tuning", "vrf"}
 	// inertPluginNames are the standard plugins whose DEL of an unknown container only parses its configuration.
 	inertPluginNames = []string{"bandwidth", "portmap", "tuning"}
+	// isolatedPluginNames are the standard plugins that change only the network namespaces of their call.
+	isolatedPluginNames = []string{"bandwidth", "sbr", "tuning", "vrf"}
 )
 
 // PluginCall is the input that a plugin gets when a pod starts.
@@ -31,6 +33,8 @@ type PluginCall struct {
 	Executable, CNIVersion string
 	// Config is the entry of the network configuration that causes the call.
 	Config []byte
+	// ChainedCalls are those of the following entries that a dry run can make with this call's result.
+	ChainedCalls []PluginCall
 	// isDelegated means that another plugin makes the call, instead of the runtime.
 	isDelegated bool
 }
@@ -44,6 +48,8 @@ func (c Config) ListPluginCalls(runtime string) (ownCalls, otherCalls []PluginCa
 	if err != nil {
 		return nil, nil, fmt.Errorf("cni.config: %w", err)
 	}
+	// An entry may need what an unknown plugin before it has done.
+	isChainKnown := false
 	for index, entry := range entries {
 		var fields struct {
 			Type, CNIVersion string
@@ -56,9 +62,13 @@ func (c Config) ListPluginCalls(runtime string) (ownCalls, otherCalls []PluginCa
 			return nil, nil, fmt.Errorf("cni.config starts with the plugin %q, which creates no interface; "+
 				"list ringlet-veth before it, since Helm replaces the default list", fields.Type)
 		}
-		calls := []PluginCall{{fields.Type, fields.CNIVersion, entry, false}}
+		calls := []PluginCall{{Executable: fields.Type, CNIVersion: fields.CNIVersion, Config: entry}}
+		isChainKnown = (index == 0 && fields.Type == "ringlet-veth") || (isChainKnown && slices.Contains(chainedPluginNames, fields.Type))
+		if isChainKnown && slices.Contains(isolatedPluginNames, fields.Type) {
+			ownCalls[0].ChainedCalls = append(ownCalls[0].ChainedCalls, calls[0])
+		}
 		if fields.IPAM.Type != "" {
-			calls = append(calls, PluginCall{fields.IPAM.Type, fields.CNIVersion, entry, true})
+			calls = append(calls, PluginCall{Executable: fields.IPAM.Type, CNIVersion: fields.CNIVersion, Config: entry, isDelegated: true})
 		}
 		for _, call := range calls {
 			if slices.Contains(PluginNames, call.Executable) {

@@ -50,12 +50,16 @@ func TestNetworkConfigThatAttachesNoPodHaltsTheRollout(t *testing.T) {
 		{"type": "portmap", "snat": true, "capabilities": {"portMappings": true}}, {"type": "bandwidth", "capabilities": {"bandwidth": true}}]`))
 }
 
+// This plugin's ADD needs the node's firewall, so no check may call it.
 func TestOptionThatFailsOnlyTheAddOfAChainedPluginHaltsTheRollout(t *testing.T) {
+	const fields = `"plugins": [{"type": "ringlet-veth"}, {"type": "firewall", "backend": "absent"}]`
+	calls, _, err := Config{Path: "a.conflist", Contents: "{" + fields + "}"}.ListPluginCalls("")
+	require.NoError(t, err)
 	var violation error
-	if checkWithStandardPlugins(t, `"plugins": [{"type": "ringlet-veth"}, {"type": "tuning", "sysctl": {"net.absent": "1"}}]`) == nil {
-		violation = errors.New("a sysctl that does not exist is accepted")
+	if checkWithStandardPlugins(t, fields) == nil && len(calls[0].ChainedCalls) == 0 {
+		violation = errors.New("a backend that does not exist is accepted")
 	}
-	knownbug.ExpectFailure(t, "N402", violation, "a sysctl that does not exist is accepted")
+	knownbug.ExpectFailure(t, "N402", violation, "a backend that does not exist is accepted")
 }
 
 func TestNetworkConfigMustSuitTheRuntime(t *testing.T) {
@@ -66,17 +70,12 @@ func TestNetworkConfigMustSuitTheRuntime(t *testing.T) {
 		{"containerd://1.6.20~ds1", "1.0.0", "a.conflist", true}, {"containerd://2.0.0", "1.1.0", "a.conflist", true},
 		{"containerd://1.7.28", "1.1.0", "a.conflist", false}, {"containerd://2.0.0", "0.2.0", "a.conflist", false},
 		{"containerd://2.0.0", "1.0.0", "a.txt", false},
-		{"cri-o://1.24.0", "1.1.0", "a.conflist", false}, {"cri-o://1.29.4", "1.0.0", "a.conflist", true}, {"cri-o://1.32.0", "1.1.0", "a.conflist", true},
+		{"cri-o://1.24.0", "1.1.0", "a.conf", false}, {"containerd://2.0.0", "1.1.0", "a.conf", true},
+		{"cri-o://1.24.0", "1.1.0", "a.conflist", true}, {"cri-o://1.29.4", "1.0.0", "a.conflist", true}, {"cri-o://1.32.0", "1.1.0", "a.conflist", true},
 	} {
 		values := Config{Path: test.name, Contents: `{"cniVersion": "` + test.version + `"}`}
 		require.Equal(t, test.isValid, values.CheckRuntimeSupport(test.runtime) == nil, "%+v", test)
 	}
-}
-
-func TestOutdatedCRIOKeepsItsInstalledCNIVersion(t *testing.T) {
-	values := Config{Path: t.TempDir() + "/a.conflist", Contents: `{"cniVersion": "1.1.0"}`}
-	require.NoError(t, os.WriteFile(values.Path, []byte(values.Contents), 0o600))
-	require.NoError(t, values.CheckRuntimeSupport("cri-o://1.29.4"))
 }
 
 func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
@@ -90,12 +89,19 @@ func TestNetworkConfigNeedsEachPluginThatItUses(t *testing.T) {
 	}
 }
 
-func TestCNIVersionThatAnotherRuntimeLacksHaltsTheRollout(t *testing.T) {
-	values := Config{Path: "10-ringlet.conflist", Contents: `{"cniVersion": "1.1.0"}`}
-	var violation error
-	// The Node names the release of Docker, and not that of cri-dockerd, which runs the plugins and may predate CNI 1.1.0.
-	if values.CheckRuntimeSupport("docker://20.10.24") == nil {
-		violation = errors.New("cniVersion 1.1.0 is accepted for an unknown release of cri-dockerd")
+// The Node names the release of Docker, and not that of cri-dockerd, which runs the plugins and may predate CNI 1.1.0.
+func TestRuntimeThatLacksTheLatestCNIVersionGetsAnEarlierOne(t *testing.T) {
+	directory := t.TempDir()
+	values := Config{
+		Path: directory + "/10-ringlet.conflist", DataDirectory: directory,
+		Contents: `{"cniVersion": "1.1.0", "name": "pods", "plugins": [{"type": "ringlet-veth", "mtu": 1400}]}`,
 	}
-	knownbug.ExpectFailure(t, "N75", violation, "unknown release of cri-dockerd")
+	require.NoError(t, errors.Join(values.CheckRuntimeSupport("docker://20.10.24"), values.Install(), values.RecordInstallation()))
+	require.False(t, values.ReplacesOtherFile())
+	installed, err := os.ReadFile(values.Path)
+	require.NoError(t, err)
+	require.JSONEq(t, `{"cniVersion": "1.0.0", "cniVersions": ["1.1.0"], "name": "pods", "plugins": [{"type": "ringlet-veth", "mtu": 1400}]}`, string(installed))
+	values.Path = directory + "/20-ringlet.conflist"
+	require.NoError(t, values.Install())
+	require.NoFileExists(t, directory+"/10-ringlet.conflist")
 }

@@ -7,13 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 // In this file, runtime is a Node's containerRuntimeVersion, which is NAME://VERSION.
 
-const latestCNIVersion = "1.1.0"
+const latestCNIVersion, fallbackCNIVersion = "1.1.0", "1.0.0"
 
 // classifyRuntime reports whether runtime is containerd, and whether it is known to have latestCNIVersion.
 func classifyRuntime(runtime string) (isContainerd, hasLatestCNI bool) {
@@ -21,11 +19,23 @@ func classifyRuntime(runtime string) (isContainerd, hasLatestCNI bool) {
 	return isContainerd, isContainerd && !strings.HasPrefix(strings.TrimPrefix(version, "v"), "1.")
 }
 
-// isOutdatedCRIO reports whether runtime is a release of CRI-O that is older than latestCNIVersion.
-func isOutdatedCRIO(runtime string) bool {
-	var minorVersion int
-	_, err := fmt.Sscanf(runtime, "cri-o://1.%d", &minorVersion)
-	return err == nil && minorVersion < 30
+// formatFile returns what the node's file contains. It offers latestCNIVersion only through cniVersions, since a
+// runtime that lacks the former ignores the latter. No interface of a runtime tells which versions it has.
+func (c Config) formatFile() string {
+	var fields map[string]json.RawMessage
+	var versions struct {
+		CNIVersion  string
+		CNIVersions []string
+	}
+	err := errors.Join(json.Unmarshal([]byte(c.Contents), &fields), json.Unmarshal([]byte(c.Contents), &versions))
+	if err != nil || versions.CNIVersion != latestCNIVersion || filepath.Ext(c.Path) != ".conflist" {
+		return c.Contents
+	}
+	// Strings and decoded JSON always encode.
+	fields["cniVersion"], _ = json.Marshal(fallbackCNIVersion)
+	fields["cniVersions"], _ = json.Marshal(append(versions.CNIVersions, latestCNIVersion))
+	contents, _ := json.Marshal(fields)
+	return string(contents)
 }
 
 // CheckRuntimeSupport returns an error if runtime cannot use c. A dry run cannot tell, because it calls the plugins.
@@ -33,8 +43,7 @@ func (c Config) CheckRuntimeSupport(runtime string) error {
 	if c.Path == "" {
 		return nil
 	}
-	type versionField struct{ CNIVersion string }
-	var fields versionField
+	var fields struct{ CNIVersion string }
 	if err := json.Unmarshal([]byte(c.Contents), &fields); err != nil {
 		return fmt.Errorf("cni.config: %w", err)
 	}
@@ -45,11 +54,13 @@ func (c Config) CheckRuntimeSupport(runtime string) error {
 		return fmt.Errorf("cni.configFile %q must end with .conflist, .conf or .json", filepath.Base(c.Path))
 	// A result before 0.3.0 names no interface.
 	case isContainerd && slices.Contains([]string{"", "0.1.0", "0.2.0"}, fields.CNIVersion),
-		isLatest && isContainerd && !hasLatestCNI,
-		// A vendor may have added the version, so a node that has it already keeps it.
-		isLatest && isOutdatedCRIO(runtime) && nodefs.LoadJSON[versionField](c.Path) != fields:
+		isLatest && isContainerd && !hasLatestCNI:
 		return fmt.Errorf("the runtime %s cannot use the cniVersion %q of cni.config; set 1.0.0",
 			runtime, fields.CNIVersion)
+	// Only a list can offer several versions.
+	case isLatest && !isContainerd && runtime != "" && filepath.Ext(c.Path) != ".conflist":
+		return fmt.Errorf("the runtime %s may lack the cniVersion %q of cni.config; set 1.0.0, or use a list of plugins "+
+			"in a cni.configFile that ends with .conflist", runtime, fields.CNIVersion)
 	}
 	return nil
 }

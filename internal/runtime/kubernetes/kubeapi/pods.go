@@ -21,11 +21,13 @@ type Pod struct {
 	RequiredNodes  []string
 	TrueConditions []corev1.PodConditionType
 	Arguments      []string
+	NodeSelector   map[string]string
 	requests       []corev1.ResourceList
 }
 
 func summarizePod(pod corev1.Pod) Pod {
 	summary := Pod{Name: pod.Name, NodeName: pod.Spec.NodeName, CreationTime: pod.CreationTimestamp.Time, DeletionTime: pod.DeletionTimestamp}
+	summary.NodeSelector = pod.Spec.NodeSelector
 	for _, condition := range pod.Status.Conditions {
 		if condition.Status == corev1.ConditionTrue {
 			summary.TrueConditions = append(summary.TrueConditions, condition.Type)
@@ -57,6 +59,11 @@ func (p Pod) HasCondition(name corev1.PodConditionType) bool {
 // HasEqualRequests reports whether the containers of p and other request the same resources.
 func (p Pod) HasEqualRequests(other Pod) bool {
 	return equality.Semantic.DeepEqual(p.requests, other.requests)
+}
+
+// GetPod reads one pod of the chart's namespace.
+func (c *Client) GetPod(ctx context.Context, name string) (corev1.Pod, error) {
+	return sendRequest[corev1.Pod](ctx, c, c.core.Get().Namespace(c.namespace).Resource("pods").Name(name))
 }
 
 // ListAllPods returns every Ringlet pod from etcd, which is only for rare decisions.

@@ -2,6 +2,7 @@ package kubeapi
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -40,7 +41,7 @@ func (c *Client) IsNodeStopping(ctx context.Context, nodeName, podName string) (
 		var err error
 		if podName != "" {
 			var pod corev1.Pod
-			pod, err = sendRequest[corev1.Pod](ctx, c, c.core.Get().Namespace(c.namespace).Resource("pods").Name(podName))
+			pod, err = c.GetPod(ctx, podName)
 			if isStopping = err == nil && pod.DeletionTimestamp == nil; isStopping {
 				return true, nil
 			}
@@ -56,4 +57,17 @@ func (c *Client) IsNodeStopping(ctx context.Context, nodeName, podName string) (
 		return !isStopping || apierrors.IsUnauthorized(err), nil
 	})
 	return isStopping
+}
+
+// HasUnmatchedSelector reports whether the DaemonSet name has replaced a pod's podSelector with one that matches no node,
+// or whose nodes the controller has yet to count. It then deletes all pods at once, outside any rollout. If the last node
+// has only lost its label, the selectors are equal.
+func (c *Client) HasUnmatchedSelector(ctx context.Context, name string, podSelector map[string]string) (bool, error) {
+	installed, err := c.getDaemonSet(ctx, name)
+	if IsAbsent(err) {
+		return false, nil
+	}
+	mayHaveNoNode := installed.Status.DesiredNumberScheduled == 0 || installed.Status.ObservedGeneration < installed.Generation
+	return err == nil && installed.DeletionTimestamp == nil && mayHaveNoNode &&
+		!maps.Equal(installed.Spec.Template.Spec.NodeSelector, podSelector), err
 }

@@ -40,8 +40,9 @@ type DryRun struct {
 	NewRingletCommand   func(ctx context.Context, arguments ...string) *exec.Cmd
 	ExecutableDirectory string
 	PluginCalls         []cniconfig.PluginCall
-	// RunOnNode makes a call in the node's mount namespace.
-	RunOnNode func(call func() error) error
+	// RunOnNode makes a call in the node's mount namespace, which has the other plugins in NodePluginDirectory.
+	RunOnNode           func(call func() error) error
+	NodePluginDirectory string
 	// RunningStatus is that of the node's daemon, or zero.
 	RunningStatus api.Status
 }
@@ -87,12 +88,9 @@ func (p *Pod) performDryRunOnThread(ctx context.Context, run DryRun) error {
 		if err != nil {
 			return fmt.Errorf("resolvConf of cni.config: %w", err)
 		}
-		for _, operation := range []string{"ADD", "DEL"} {
-			plugin := call.NewCommand(ctx, run.ExecutableDirectory, operation, config)
-			plugin.Env = append(plugin.Env, "CNI_NETNS="+supervisor.FormatDescriptorPath(containerNamespace))
-			if err := supervisor.RunToCompletion(plugin); err != nil {
-				return fmt.Errorf("%s with the network configuration: %w", operation, err)
-			}
+		call.Config = config
+		if err := run.attachContainer(ctx, call, supervisor.FormatDescriptorPath(containerNamespace)); err != nil {
+			return err
 		}
 	}
 	return nil

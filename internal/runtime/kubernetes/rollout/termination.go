@@ -21,6 +21,8 @@ const (
 // successors describes the other Ringlet pods of the node that are not deleted.
 type successors struct {
 	hasPod, hasReadyPod bool
+	// hasUnmatchedSelector means that a successor will follow once the chart's nodeSelector is corrected.
+	hasUnmatchedSelector bool
 	// hasGracePeriodEnded refers to this pod. The kubelet does not shorten a termination that has begun.
 	hasGracePeriodEnded bool
 }
@@ -43,6 +45,9 @@ func (p *Pod) findSuccessors(ctx context.Context) (found successors, _ error) {
 	found.hasPod = slices.ContainsFunc(pods, func(other kubeapi.Pod) bool {
 		return other.DeletionTime == nil && slices.Contains(other.RequiredNodes, p.NodeName) && !other.HasEqualRequests(self)
 	})
+	if err == nil && !found.hasPod && self.Name != "" {
+		found.hasUnmatchedSelector, err = p.Server.HasUnmatchedSelector(ctx, "ringlet", self.NodeSelector)
+	}
 	return found, err
 }
 
@@ -78,15 +83,15 @@ func (p *Pod) WaitForSuccessor(ctx context.Context, isRunningDaemon func() bool)
 		if isUninstalled || isStablyReady || (found.hasReadyPod && !isRunningDaemon()) || found.hasGracePeriodEnded {
 			return
 		}
-		if hasSuccessor := found.hasPod || (err != nil && hasSeenSuccessor); !hasSuccessor {
+		if hasSuccessor := found.hasPod || found.hasUnmatchedSelector || (err != nil && hasSeenSuccessor); !hasSuccessor {
 			absentCount, delay = absentCount+1, time.Second
 			continue
 		}
 		absentCount, delay = 0, max(min(delay+time.Second, kubeapi.MaxInterval), p.Server.GetRetryDelay())
 		if !hasSeenSuccessor {
 			hasSeenSuccessor = true
-			p.Logger.Warn("this pod is deleted, but keeps serving until its successor is ready; " +
-				"`kubectl delete pod --now` stops it")
+			p.Logger.Warn("this pod is deleted, but keeps serving until its successor is ready; "+
+				"`kubectl delete pod --now` stops it", "node_selector_matches_no_node", found.hasUnmatchedSelector)
 		}
 	}
 }

@@ -113,3 +113,34 @@ func TestDeletedPodStopsOnlyAfterALastingDenial(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletedPodServesWhileANewSelectorMatchesNoNode(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		rack, status string
+		keepsServing bool
+	}{
+		"mistyped selector":                {"mistyped", `{"observedGeneration": 2}`, true},
+		"nodes are not counted yet":        {"mistyped", `{"observedGeneration": 1, "desiredNumberScheduled": 3}`, true},
+		"selector matches other nodes":     {"b", `{"observedGeneration": 2, "desiredNumberScheduled": 1}`, false},
+		"the last node has lost its label": {"a", `{"observedGeneration": 2}`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var checkCount atomic.Int32
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.FormValue("fieldSelector") == "spec.nodeName=n1" && checkCount.Add(1) > absentSuccessorCheckCount {
+					cancel()
+				}
+				// The reply serves as the list of pods and as the DaemonSet.
+				fmt.Fprintf(writer, `{"items": [{"metadata": {"name": "previous"}, "spec": {"nodeSelector": {"rack": "a"}}}],
+					"metadata": {"generation": 2}, "spec": {"template": {"spec": {"nodeSelector": {"rack": %q}}}}, "status": %s}`, test.rack, test.status)
+			}))
+			defer server.Close()
+			waitForSuccessorOfPreviousPod(ctx, t, server)
+			require.Equal(t, test.keepsServing, ctx.Err() != nil)
+		})
+	}
+}
