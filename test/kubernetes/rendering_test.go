@@ -68,15 +68,12 @@ func (c *cluster) checkNodeSelector() {
 		violation = errors.New("without access to the cluster, the chart accepts a nodeSelector that matches no node")
 	}
 	knownbug.ExpectFailure(c.t, "N408", violation, "accepts a nodeSelector that matches no node")
-	setLabel := func(value string) {
-		c.runKubectl("--namespace", "kube-system", "patch", "daemonset/ringlet", "--patch", `{"spec": {"template": {"spec": {"nodeSelector": {"release": `+value+`}}}}}`)
-	}
 	previous := c.runKubectl("--namespace", "kube-system", "get", "pods", "--selector", ringletSelector, "--output", "name")
-	setLabel(`"mistyped"`)
+	c.runKubectl("--namespace", "kube-system", "patch", "daemonset/ringlet", "--patch", `{"spec": {"template": {"spec": {"nodeSelector": {"release": "mistyped"}}}}}`)
 	c.control.waitForOutput(`"node_selector_matches_no_node":true`, "kubectl", "--namespace", "kube-system", "logs", strings.TrimSpace(previous))
 	c.getAnyNode().runCommand("ringlet", "allocate", "unselected")
 	c.getAnyNode().runCommand("ringlet", "release", "unselected")
-	setLabel("null")
+	c.control.runCommand(append(c.formatInstallCommand(newVersion), "--force-conflicts")...)
 	c.control.waitForOutput("", "sh", "-c", `! kubectl --namespace kube-system get "$0"`, strings.TrimSpace(previous))
 	c.waitForReadyNodes()
 }
