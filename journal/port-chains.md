@@ -45,4 +45,4 @@ Real plugin and daemon on 3 cores of a shared machine at load 170 to 540, with U
 | | Now | 8.5, 8.8, 8.6 | **15.8, 14.6, 13.2** | 39, 33, 31 | 2,584, 2,400, 2,802 | 0.8, 0.9, 0.9% |
 | 500 dual-stack without ports | Now | 7.7 | 7.7 | 31 | 1,496 | 0.6% |
 
-**An ADD with a port still slows with the number of containers,** though not with their ports above 4. `BenchmarkAdd` takes 0.8 ms beside one dual-stack container, 3.0 ms beside 500 with 1 port, 6.7 ms with 4 ports, and 3.2 ms with 20.
+**An ADD with a port still slows with the number of containers,** though not with their ports above 4. `BenchmarkAdd` takes 0.8 ms beside one dual-stack container, 3.0 ms beside 500 with 1 port, 6.7 ms with 4 ports, and 3.2 ms with 20. A profile puts most of that in the kernel, which validates every chain of the table and copies each changed one at a commit. A table for each container would avoid that, but needs three base chains each. It was not built.

@@ -9,5 +9,6 @@
 | Priority -101 | It also precedes kube-proxy, so a pod's host port could take a Service's traffic. That was CVE-2019-9946 in `portmap`. |
 | Delete the earlier mapping | It takes the port from a running container for good, also after the later one has stopped. |
 | A second pair of base chains at -101, for only the ports that `portmap` has | Correct. But each ADD with a port would list and decode the port matches of `portmap`'s three backends, on a path that barely meets its latency target. |
+| The same, with a set of contested ports that leads to the chain `mappings` | It needs no rule for each container, which the DEL of commit 6a547762 would leave behind. But on those ports the mappings precede kube-proxy, against the manual, and still do not follow the order of three containers, since `portmap`'s rules have no time. |
 
 **Test.** `TestLaterContainerTakesAHostPortFromPortmap` is an expected failure.
