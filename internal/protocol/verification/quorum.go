@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"cmp"
 	"maps"
 	"math/bits"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/hubs"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/paxos"
 	"ringlet/internal/protocol/query"
@@ -21,6 +23,8 @@ const (
 	maxSampleSize = 2 * epoch.MaxVoterCount
 	// maxAttemptPeriod limits the number of requestIntervals between two attempts.
 	maxAttemptPeriod = 8
+	// firstRemoteAttempt, counted in requestIntervals from 1, follows two attempts within the site.
+	firstRemoteAttempt = 4
 )
 
 // hasCurrentWitnesses reports whether the confirmed witnesses cannot have been cut off for over MaxDowntime.
@@ -80,8 +84,8 @@ func (v *Verifier) hasMajority() bool {
 	for node := range v.voterReachedAt {
 		reached[node] = v.hasReached(node)
 	}
-	return v.hasVoterQuorum() || slices.ContainsFunc(v.listWitnessedEpochs(), func(witnessed *epoch.Epoch) bool {
-		return v.hasSiteMajority(witnessed.Site, func(newest *epoch.Epoch) bool {
+	return v.hasVoterQuorum() || slices.ContainsFunc(v.state.Epochs(), func(candidate *epoch.Epoch) bool {
+		return (candidate.Site == v.self.Site || candidate.Voters.IsMajority(reached)) && v.hasSiteMajority(candidate.Site, func(newest *epoch.Epoch) bool {
 			if newest.Site != v.self.Site {
 				return newest.Voters.IsMajority(selectMembers(newest, reached))
 			}
@@ -123,9 +127,10 @@ func listMemberSample(newest *epoch.Epoch, site string) (sample epoch.Voters) {
 	return sample
 }
 
-// askMajority asks the voters of the host's site first, and everyone that hasMajority counts in later attempts.
+// askMajority asks the voters of the host's site first, and its members and the witnesses' sites in later attempts. A host with
+// running neighbors has no witness in another site, so from firstRemoteAttempt on, each attempt also asks the next of the largest sites.
 func (v *Verifier) askMajority() {
-	attemptCount := uint(0)
+	attemptCount, remoteAttemptCount := uint(0), 0
 	v.majorityQueryID = v.queries.Start(query.Query[witnessAnswer]{
 		Interval:     requestInterval,
 		BuildRequest: func(id uint64, _ time.Duration) any { return witnessRequest{QueryID: id} },
@@ -133,7 +138,12 @@ func (v *Verifier) askMajority() {
 			if attemptCount++; bits.OnesCount(attemptCount) > 1 && attemptCount%maxAttemptPeriod != 0 {
 				return
 			}
-			for _, node := range v.listMajorityTargets(isRepeat) {
+			epochs := v.listWitnessedEpochs()
+			if attemptCount >= firstRemoteAttempt {
+				epochs = append(epochs, v.selectRemoteSite(remoteAttemptCount)...)
+				remoteAttemptCount++
+			}
+			for _, node := range v.listMajorityTargets(epochs, isRepeat) {
 				v.network.Send(node, messaging.KindWitnessRequest, request)
 			}
 		},
@@ -146,8 +156,26 @@ func (v *Verifier) askMajority() {
 	})
 }
 
-func (v *Verifier) listMajorityTargets(isRepeat bool) (targets []hostid.Node) {
-	for _, newest := range v.listWitnessedEpochs() {
+// selectRemoteSite returns the newest epochs of another site. Successive values of index cycle through the largest ones.
+func (v *Verifier) selectRemoteSite(index int) []*epoch.Epoch {
+	memberCounts := make(map[string]int)
+	for _, newest := range v.state.Epochs() {
+		if newest.Site != v.self.Site {
+			memberCounts[newest.Site] += countUnfencedMembers(newest)
+		}
+	}
+	if len(memberCounts) == 0 {
+		return nil
+	}
+	sites := slices.SortedFunc(maps.Keys(memberCounts), func(first, second string) int {
+		return cmp.Or(cmp.Compare(memberCounts[second], memberCounts[first]), cmp.Compare(first, second))
+	})
+	site := sites[index%min(len(sites), hubs.MaxCount)]
+	return slices.DeleteFunc(slices.Clone(v.state.Epochs()), func(newest *epoch.Epoch) bool { return newest.Site != site })
+}
+
+func (v *Verifier) listMajorityTargets(epochs []*epoch.Epoch, isRepeat bool) (targets []hostid.Node) {
+	for _, newest := range epochs {
 		if isRepeat || newest.Site == v.self.Site {
 			targets = append(targets, newest.Voters.ListNodes()...)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/api"
+	"ringlet/internal/protocol/verification"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -136,4 +137,21 @@ func TestSiteThatWasAddedDuringTheDowntimeConfirmsAHost(t *testing.T) {
 	simulator.DestroyHosts(hosts[2:]...)
 	rebootAfterLongDowntime(hosts[0])
 	require.True(t, cluster.RunUntil(time.Minute, hosts[0].IsServing))
+}
+
+// A host with running neighbors in its own site links to no other site. The largest of those is lost too.
+func TestVotersOfAnotherSiteConfirmAHostOfASiteWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/20"}, 19, 3, 4)
+	cluster.RunFor(10 * time.Second)
+	for _, host := range slices.Concat(sites[0][8:], sites[2]) {
+		host.CutPower()
+	}
+	cluster.RunFor(20 * time.Second)
+	for _, host := range sites[0][8:13] {
+		rebootAfterLongDowntime(host)
+		require.True(t, cluster.RunUntil(verification.PeerTimeout, host.IsServing), "%s", host)
+		host.CutPower()
+		cluster.RunFor(time.Minute)
+	}
 }
