@@ -49,6 +49,8 @@ const (
 	WaitUnlistedHost WaitReason = "unlisted_host"
 	// WaitSilentMachine is a name in the inventory that has not answered.
 	WaitSilentMachine WaitReason = "silent_machine"
+	// WaitUnconfirmedMachine is a listed machine that has answered, but only before its state was confirmed.
+	WaitUnconfirmedMachine WaitReason = "unconfirmed_machine"
 	// WaitJoiningHost is a listed machine that is no confirmed member of an open domain.
 	WaitJoiningHost WaitReason = "joining_host"
 	// WaitUnsettledMember is a member that has neither answered since the closure nor been retired.

@@ -26,6 +26,7 @@ var waitSections = []struct {
 	{api.WaitQuorum, "Sites whose voters are in the inventory but silent: start or reconnect them, or remove the destroyed ones from the inventory"},
 	{api.WaitSilentMachine, "Listed machines that are silent: start each, remove it from the inventory if it is destroyed or has left, " +
 		"or list its identity, as that machine itself last showed it, instead of its name (one that is also a silent member must run once first)"},
+	{api.WaitUnconfirmedMachine, "Listed machines that answered while they were unconfirmed: each must run for a minute once no listed machine is silent"},
 	{api.WaitUnsettledMember, "Silent members that may hold a record of the lost site: start each, or run `ringlet reclaim IDENTITY --destroyed` if it is gone for good"},
 	{api.WaitJoiningHost, "Listed machines that have not finished joining: `ringlet status` on each says why"},
 	{api.WaitScan, "Hosts without a complete scan of their interfaces: `ringlet status` on each says why"},
@@ -54,6 +55,7 @@ func (app *application) newRecoverCommand() *cobra.Command {
 			"its containers are gone: a false assertion can give one address to two containers.\n" +
 			"Never derive the list from `ringlet members` or from Kubernetes Nodes.\n\n" +
 			"Each listed machine must answer once while the command runs, not all at the same time.\n" +
+			"One that stays unconfirmed must also run after all others have answered.\n" +
 			"For a machine that must stay off and has not been reinstalled, PROGRAM may print its\n" +
 			"identity (`host_id` in its own `ringlet status --json`) instead of its name. Never look\n" +
 			"an identity up by name: another machine may have had that name. If the command\n" +

@@ -26,7 +26,9 @@ type baseline struct {
 	unassigned paxos.NodeSet
 	// acknowledgements holds each node whose latest answer since the reading has acknowledged the closures.
 	acknowledgements map[hostid.Node]acknowledgement
-	additions        addedLines
+	// unconfirmed holds the answer of each node that is still awaited, and whose latest answer was an unconfirmed one.
+	unconfirmed map[hostid.Node]*recoveryAnswer
+	additions   addedLines
 }
 
 type acknowledgement struct{ needsInspection bool }
@@ -70,6 +72,7 @@ func newBaseline(s *step) *baseline {
 	b := &baseline{
 		closed: s.poll.closed, nodes: map[string][]hostid.Node{}, unassigned: maps.Clone(s.poll.known),
 		acknowledgements: map[hostid.Node]acknowledgement{}, additions: addedLines{acknowledgedCounts: map[string]int{}},
+		unconfirmed: map[hostid.Node]*recoveryAnswer{},
 	}
 	for line, machines := range s.machines {
 		for _, listed := range machines {
@@ -101,8 +104,14 @@ func (s *step) updateBaseline(previous *baseline) *baseline {
 
 // recordAnswers returns false if a machine that the reading lacks may have an address or a vote in a closed domain.
 func (b *baseline) recordAnswers(s *step) (isValid bool) {
+	for node, answer := range s.poll.unconfirmed {
+		if latest, found := b.acknowledgements[node]; !found || latest.needsInspection {
+			b.unconfirmed[node] = answer
+		}
+	}
 	for _, node := range slices.Sorted(maps.Keys(s.poll.answers)) {
 		answer := s.poll.answers[node]
+		delete(b.unconfirmed, node)
 		namesakes := b.nodes[normalizeLine(answer.Name)]
 		if index := slices.Index(namesakes, 0); index >= 0 && b.unassigned[node] && !answer.HasLeft {
 			namesakes[index] = node

@@ -44,6 +44,7 @@ func (r *Recovery) TakeStep(request Request, done func(api.RecoverResult, error)
 		s.progress = r.continueProgress(request.PreviousPollID, poll)
 		s.compareInventory(request, func(err error) {
 			s.sendInventoryProofs(request.Inventory)
+			s.explainUnconfirmedWaits()
 			s.result.IsComplete, s.result.LockedCount = len(s.result.Awaited) == 0, r.replica.CountLocked()
 			done(s.result, err)
 		})

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
 )
@@ -49,20 +50,18 @@ func (p *fleetPoll) collectAllAnswers() map[hostid.Node]*recoveryAnswer {
 }
 
 // sendInventoryProofs answers the unconfirmed hosts if no other machine is awaited: all have answered this
-// step, or have acknowledged the closures in the baseline.
+// step, or since the baseline's reading have acknowledged the closures or answered while they were unconfirmed.
 func (s *step) sendInventoryProofs(inventory []string) {
 	if len(s.poll.unconfirmed) == 0 {
 		return
 	}
 	answers := s.poll.collectAllAnswers()
 	machines, unlisted := pairInventory(inventory, answers)
-	silentCounts, unconfirmedCounts := map[string]int{}, map[string]int{}
+	silentCounts := map[string]int{}
 	for line, namesakes := range machines {
 		for _, listed := range namesakes {
 			if listed.answer == nil {
 				silentCounts[line]++
-			} else if listed.answer.Token != 0 {
-				unconfirmedCounts[line]++
 			}
 		}
 	}
@@ -73,7 +72,10 @@ func (s *step) sendInventoryProofs(inventory []string) {
 	}
 	isComplete := !slices.ContainsFunc(slices.Collect(maps.Values(silentCounts)), func(count int) bool { return count > 0 })
 	if current := s.progress.baseline; current != nil && !isComplete {
-		isComplete = !slices.ContainsFunc(current.listPendingLines(s), func(line string) bool { return current.countPending(line, s) > unconfirmedCounts[line] })
+		unconfirmed, _ := pairInventory(inventory, current.unconfirmed)
+		isComplete = !slices.ContainsFunc(current.listPendingLines(s), func(line string) bool {
+			return current.countPending(line, s) > len(slices.DeleteFunc(unconfirmed[line], func(listed *machine) bool { return listed.answer == nil }))
+		})
 	}
 	if !isComplete || len(unlisted) > 0 {
 		return
@@ -81,5 +83,22 @@ func (s *step) sendInventoryProofs(inventory []string) {
 	for _, node := range slices.Sorted(maps.Keys(s.poll.unconfirmed)) {
 		s.environment.Counters.Increment("recovery.inventory_proofs_sent")
 		s.network.Send(node, messaging.KindInventoryProof, inventoryProof{s.poll.unconfirmed[node].Token})
+	}
+}
+
+// explainUnconfirmedWaits changes the reason of each wait for a machine that is not silent, but has answered while it was unconfirmed.
+func (s *step) explainUnconfirmedWaits() {
+	answers := s.poll.unconfirmed
+	if s.progress.baseline != nil {
+		answers = s.progress.baseline.unconfirmed
+	}
+	names := make(map[string]bool, len(answers))
+	for _, answer := range answers {
+		names[normalizeLine(answer.Name)] = true
+	}
+	for index, wait := range s.result.Awaited {
+		if wait.Reason == api.WaitSilentMachine && names[normalizeLine(wait.Host.Name)] {
+			s.result.Awaited[index].Reason = api.WaitUnconfirmedMachine
+		}
 	}
 }

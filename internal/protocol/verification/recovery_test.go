@@ -9,6 +9,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -154,4 +155,63 @@ func TestVotersOfAnotherSiteConfirmAHostOfASiteWithoutAQuorum(t *testing.T) {
 		host.CutPower()
 		cluster.RunFor(time.Minute)
 	}
+}
+
+// startRecoveryWithMachinesInRepair returns the command, and two machines that have been down for a long time.
+func startRecoveryWithMachinesInRepair(t *testing.T, timeout time.Duration) (*simulator.Cluster, *simulator.Call[api.RecoverResult], []*simulator.Host) {
+	cluster, hosts := startCluster(t, 11)
+	simulator.DestroyHosts(hosts[5:]...)
+	for _, host := range hosts[3:5] {
+		host.CutPower()
+	}
+	call := hosts[0].RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: timeout})
+	cluster.RunFor(15 * time.Second)
+	return cluster, call, hosts[3:5]
+}
+
+func runForAMinute(cluster *simulator.Cluster, host *simulator.Host) (hasServed bool) {
+	rebootAfterLongDowntime(host)
+	cluster.RunFor(time.Minute)
+	hasServed = host.IsServing()
+	host.CutPower()
+	return hasServed
+}
+
+func TestRecoveryFinishesAlthoughUnconfirmedMachinesNeverRunTogether(t *testing.T) {
+	t.Parallel()
+	cluster, call, repaired := startRecoveryWithMachinesInRepair(t, 10*time.Minute)
+	require.False(t, runForAMinute(cluster, repaired[0]), "only the other machine may know of a grant that its disk lacks")
+	require.True(t, runForAMinute(cluster, repaired[1]))
+	require.True(t, runForAMinute(cluster, repaired[0]))
+	require.NoError(t, call.Wait().Err)
+}
+
+func TestRecoveryFinishesOnceEachMachineHasRunOnce(t *testing.T) {
+	t.Parallel()
+	cluster, call, repaired := startRecoveryWithMachinesInRepair(t, 3*time.Minute)
+	runForAMinute(cluster, repaired[0])
+	runForAMinute(cluster, repaired[1])
+	result := call.Wait()
+	knownbug.ExpectFailure(t, "N649", result.Err, simulator.ErrRecoveryIncomplete.Error())
+	require.Len(t, result.Result.Awaited, 1)
+	require.Equal(t, api.WaitUnconfirmedMachine, result.Result.Awaited[0].Reason)
+	require.Equal(t, repaired[0].Config.Name, result.Result.Awaited[0].Host.Name)
+}
+
+// The recipient answers only while it is unconfirmed, and is off again when the image boots.
+func TestEarlierAnswerOfAnUnconfirmedMachineExposesAnImage(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 11)
+	restored, recipient := hosts[3], hosts[4]
+	cluster.Isolate(hosts[:3]...)
+	image := copyBeforeGrants(t, cluster, restored, recipient)
+	simulator.DestroyHosts(hosts[5:]...)
+	restored.CutPower()
+	recipient.CutPower()
+	cluster.Heal()
+	hosts[0].RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: 10 * time.Minute})
+	cluster.RunFor(15 * time.Second)
+	require.False(t, runForAMinute(cluster, recipient))
+	restored.RestoreOldDisk(image)
+	requireStaleBeforeServing(t, cluster, restored)
 }
