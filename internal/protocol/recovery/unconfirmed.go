@@ -97,7 +97,7 @@ func (s *step) explainUnconfirmedWaits() {
 		names[normalizeLine(answer.Name)] = true
 	}
 	for index, wait := range s.result.Awaited {
-		if wait.Reason == api.WaitSilentMachine && names[normalizeLine(wait.Host.Name)] {
+		if wait.Reason == api.WaitSilentMachine && names[normalizeLine(wait.Name)] {
 			s.result.Awaited[index].Reason = api.WaitUnconfirmedMachine
 		}
 	}

@@ -195,7 +195,7 @@ func TestRecoveryFinishesOnceEachMachineHasRunOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "N649", result.Err, simulator.ErrRecoveryIncomplete.Error())
 	require.Len(t, result.Result.Awaited, 1)
 	require.Equal(t, api.WaitUnconfirmedMachine, result.Result.Awaited[0].Reason)
-	require.Equal(t, repaired[0].Config.Name, result.Result.Awaited[0].Host.Name)
+	require.Equal(t, repaired[0].Config.Name, result.Result.Awaited[0].Name)
 }
 
 // The recipient answers only while it is unconfirmed, and is off again when the image boots.
