@@ -49,6 +49,7 @@ func (r *Replica) restoreClosures(payload []byte) error {
 }
 
 func (r *Replica) selectOpenEpochs() {
+	r.openEpochsBySite = nil
 	r.openEpochs = slices.DeleteFunc(slices.Clone(r.epochs), func(newest *epoch.Epoch) bool { return r.IsClosed(newest.Domain) })
 }
 

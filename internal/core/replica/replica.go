@@ -75,7 +75,9 @@ type Replica struct {
 
 	closures   *epoch.Closures
 	openEpochs []*epoch.Epoch
-	vacateSpan func(block.Span) error
+	// openEpochsBySite is built on demand.
+	openEpochsBySite map[string][]*epoch.Epoch
+	vacateSpan       func(block.Span) error
 
 	sequenceState
 	history    *History
@@ -112,6 +114,17 @@ func (r *Replica) IsImporting() bool {
 // Epochs returns the newest epoch of each open domain, sorted by domain. The result
 // is immutable.
 func (r *Replica) Epochs() []*epoch.Epoch { return r.openEpochs }
+
+// ListSiteEpochs returns those of Epochs that belong to site. The result is immutable.
+func (r *Replica) ListSiteEpochs(site string) []*epoch.Epoch {
+	if r.openEpochsBySite == nil {
+		r.openEpochsBySite = make(map[string][]*epoch.Epoch, len(r.openEpochs))
+		for _, newest := range r.openEpochs {
+			r.openEpochsBySite[newest.Site] = append(r.openEpochsBySite[newest.Site], newest)
+		}
+	}
+	return r.openEpochsBySite[site]
+}
 
 // AllEpochs is Epochs with the closed domains, whose epochs still spread for their names and endpoints.
 func (r *Replica) AllEpochs() []*epoch.Epoch { return r.epochs }

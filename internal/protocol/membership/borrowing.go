@@ -60,7 +60,7 @@ func (r *round) countCandidates() (stayingCount, suitableCount int) {
 
 // listFallbackVoters returns hosts of other domains for the case that no hub answers: the neighbors, and a random few.
 func (c *coordinator) listFallbackVoters() []hostid.ID {
-	candidates := slices.DeleteFunc(c.listUndrainedNeighbors(), func(id hostid.ID) bool { return id.Domain == c.id })
+	candidates := slices.DeleteFunc(c.listUndrainedNeighbors(c.replica.Epochs()), func(id hostid.ID) bool { return id.Domain == c.id })
 	epochs, layout, random, domainCount := c.replica.Epochs(), c.getLayout(), c.environment.Random, 0
 	for _, epochIndex := range random.Perm(len(epochs)) {
 		other := epochs[epochIndex]

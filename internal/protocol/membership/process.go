@@ -74,11 +74,11 @@ func (p *process) storeFirstEpoch(first *epoch.Epoch) error {
 // getLayout returns the division of the sites into hubs and spokes.
 func (p *process) getLayout() *hubs.Layout { return hubs.ComputeLayout(p.replica.Epochs()) }
 
-// listUndrainedNeighbors returns the active members, of any domain, that have a link to this host and are not drained.
-func (p *process) listUndrainedNeighbors() []hostid.ID {
+// listUndrainedNeighbors returns the active members of epochs that have a link to this host and are not drained.
+func (p *process) listUndrainedNeighbors(epochs []*epoch.Epoch) []hostid.ID {
 	var ids []hostid.ID
 	for _, peer := range p.network.Neighbors() {
-		for _, newest := range p.replica.Epochs() {
+		for _, newest := range epochs {
 			if member := newest.FindActiveMember(peer.Node); member != nil && !newest.ListDrainedNodes().Contains(peer.Node) {
 				ids = append(ids, member.ID)
 			}

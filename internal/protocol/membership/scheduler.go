@@ -199,7 +199,8 @@ func (d domainScope) listLocalReplacements() []hostid.ID {
 	if !d.getNewestEpoch().HasBorrowedVoters() {
 		return nil
 	}
-	return d.getNewestEpoch().SelectLocalReplacements(d.listUndrainedNeighbors(), d.replica.Epochs())
+	siteEpochs := d.replica.ListSiteEpochs(d.getNewestEpoch().Site)
+	return d.getNewestEpoch().SelectLocalReplacements(d.listUndrainedNeighbors(siteEpochs), siteEpochs)
 }
 
 // scheduleVoterReplacements runs when the host has a new neighbor in site.
