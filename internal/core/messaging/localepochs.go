@@ -1,11 +1,19 @@
 package messaging
 
-import "ringlet/internal/core/epoch"
+import (
+	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hostid"
+)
+
+// DomainMessage is the body of a message that concerns one domain.
+type DomainMessage interface {
+	GetDomain() hostid.Domain
+}
 
 // SelectEpochs returns the epochs that the receiver of a message of kind from sender must have. The messages of
-// rounds and quorum writes concern one domain, so they need only those in which the sender takes part. A receiver
+// rounds and quorum writes need those of the sender's site, and that of their own domain if the sender votes in it. A receiver
 // that lacks the epoch in such a message's header drops it.
-func SelectEpochs(kind Kind, sender Peer, epochs []*epoch.Epoch) []*epoch.Epoch {
+func SelectEpochs(kind Kind, body any, sender Peer, epochs []*epoch.Epoch) []*epoch.Epoch {
 	switch kind {
 	case KindWriteRequest, KindWriteAcknowledgement, KindPoll, KindMemberAnswer, KindAnswerBatch, KindAcceptance, KindHeartbeat:
 	case KindSplitReport, KindSplitPoll, KindSplitAnswer:
@@ -14,8 +22,10 @@ func SelectEpochs(kind Kind, sender Peer, epochs []*epoch.Epoch) []*epoch.Epoch 
 		return epochs
 	}
 	var local []*epoch.Epoch
+	message, hasDomain := body.(DomainMessage)
 	for _, newest := range epochs {
-		if newest.Site == sender.Site || newest.IsRecentVoter(sender.Node) {
+		isConcerned := !hasDomain || newest.Domain == message.GetDomain()
+		if newest.Site == sender.Site || (isConcerned && newest.IsRecentVoter(sender.Node)) {
 			local = append(local, newest)
 		}
 	}

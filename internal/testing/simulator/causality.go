@@ -38,7 +38,7 @@ func (h *Host) captureRequiredState(kind messaging.Kind, body reflect.Value) *re
 	case !slices.Contains(headerKinds, kind) && !kind.NeedsOnlyEpochs():
 		return nil
 	}
-	epochs := slices.Clone(messaging.SelectEpochs(kind, h.Node.Peer(), local.AllEpochs()))
+	epochs := slices.Clone(messaging.SelectEpochs(kind, body.Interface(), h.Node.Peer(), local.AllEpochs()))
 	for _, newest := range local.AllEpochs() {
 		isVoter := newest.Voters.Contains(h.Node.Peer().Node) || newest.PreviousVoters.Contains(h.Node.Peer().Node)
 		if newest.Site == h.Config.Site || (isVoter && slices.Contains(headerKinds, kind) && hasHeaderOf(body, newest)) {

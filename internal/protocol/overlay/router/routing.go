@@ -123,17 +123,17 @@ func (r *Router) buildUnicast(to hostid.Node, kind messaging.Kind, body any) *li
 	r.Sequence++
 	return &link.Message{
 		Origin: r.Self.Node, Sequence: r.Sequence, Kind: kind, Targets: []hostid.Node{to},
-		Payload: codec.Encode(body), Epochs: r.listRequiredEpochs(kind),
+		Payload: codec.Encode(body), Epochs: r.listRequiredEpochs(kind, body),
 	}
 }
 
 // listRequiredEpochs returns message.Epochs for a message of this host.
-func (r *Router) listRequiredEpochs(kind messaging.Kind) link.EpochNumbers {
+func (r *Router) listRequiredEpochs(kind messaging.Kind, body any) link.EpochNumbers {
 	if !kind.NeedsOnlyEpochs() {
 		return nil
 	}
 	numbers := link.EpochNumbers{}
-	for _, newest := range messaging.SelectEpochs(kind, r.Self, r.State.AllEpochs()) {
+	for _, newest := range messaging.SelectEpochs(kind, body, r.Self, r.State.AllEpochs()) {
 		numbers[newest.Domain] = newest.Number
 	}
 	return numbers
@@ -153,7 +153,7 @@ func (r *Router) SendUnsynced(to hostid.Node, kind messaging.Kind, body any) {
 func (r *Router) OriginateMessage(m *link.Message, body any) {
 	r.Sequence++
 	m.Origin, m.Sequence, m.Payload = r.Self.Node, r.Sequence, codec.Encode(body)
-	m.Epochs = r.listRequiredEpochs(m.Kind)
+	m.Epochs = r.listRequiredEpochs(m.Kind, body)
 	if err := m.CheckFields(); err != nil {
 		r.CountEvent("overlay.messages_invalid")
 		r.Environment.Logger.Error("message not sent", "kind", m.Kind, "reason", err)
