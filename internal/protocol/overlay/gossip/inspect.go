@@ -3,6 +3,7 @@ package gossip
 import (
 	"time"
 
+	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/overlay/link"
 )
@@ -34,3 +35,6 @@ func (r *Replicator) PostponeWaves(delay time.Duration) {
 	r.waves.pacer.nextAt = r.Environment.Now() + delay
 	r.waves.task.Reschedule(delay)
 }
+
+// GetRoot returns the root that the host advertises.
+func (r *Replicator) GetRoot() hostid.Node { return r.tree.position.Root }

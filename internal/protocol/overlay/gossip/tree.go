@@ -8,6 +8,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/hubs"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/overlay/link"
 )
 
@@ -31,9 +32,9 @@ const (
 	// holdDown is how long a host that has lost its path to the root adopts no other, so that its former
 	// descendants stop advertising the lost one.
 	holdDown = 50 * time.Millisecond
-	// For stretchDuration after its position has become worse, a host accepts no longer path to the same root, and at most
-	// maxDepthStretch more depth. That ends the loops that still advertise a lost root, which would count up to the limits.
-	stretchDuration, maxDepthStretch = 1500 * time.Millisecond, 2
+	// For stretchDuration after its position has become worse, a host prefers its former root. Without
+	// replica.FeatureRootSequences it then forgets its known paths, because an older daemon forwards no request.
+	stretchDuration = 1500 * time.Millisecond
 	// The least of 16,384 node IDs has about electionStepCount leading zeros.
 	electionStep, electionStepCount = 50 * time.Millisecond, 14
 	// attachDelay is how long a new link of the tree stays lazy. During an election most last shorter, and then cost no pull.
@@ -72,6 +73,9 @@ type treeNotice struct {
 	IsBackupChild bool `cbor:"6,keyasint,omitempty"`
 	// HasBackup, with IsChild, means that the sender has a backup parent.
 	HasBackup bool `cbor:"7,keyasint,omitempty"`
+	// Sequence numbers the root's claim, and RequestedSequence asks for at least that one; see rootclaims.go. A position has neither.
+	Sequence          uint32 `cbor:"8,keyasint,omitempty"`
+	RequestedSequence uint32 `cbor:"9,keyasint,omitempty"`
 }
 
 func (n treeNotice) isNearerThan(other treeNotice) bool {
@@ -82,6 +86,7 @@ func (n treeNotice) isNearerThan(other treeNotice) bool {
 type treeState struct {
 	// The notices are zero until the first.
 	sentNotice, peerNotice treeNotice
+	requestedSequence      uint32
 	// At most one of isLazy and isChild is true. With neither, the link leads to the parent or to another tree.
 	isLazy, isChild bool
 	// isClassified means that those two follow from a notice of the peer.
@@ -112,9 +117,10 @@ type pushTree struct {
 	isIdle      func() bool
 	// lostAt is when the host last lost its path.
 	lostAt time.Duration
-	// former is the position that limits the next ones until stretchEnd.
-	former     treeNotice
+	// formerRoot is constant until stretchEnd.
+	formerRoot hostid.Node
 	stretchEnd time.Duration
+	rootClaims
 	// movedAt is when position last changed, and ringChangedAt when the ring did.
 	movedAt, ringChangedAt time.Duration
 }
@@ -153,9 +159,10 @@ func (t *pushTree) updateTree() {
 			continue
 		}
 		notice.HasBackup = l == t.parent && t.backup != nil
-		if notice.IsChild, notice.IsBackupChild = l == t.parent, l == t.backup; notice != l.sentNotice {
-			l.sentNotice = notice
-			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, notice))
+		notice.IsChild, notice.IsBackupChild = l == t.parent, l == t.backup
+		if completed := t.addSequences(notice, l); completed != l.sentNotice {
+			l.sentNotice = completed
+			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, completed))
 		}
 		// A resuming host joins the tree within GraftDelay. Only its parent then needs to pull from it.
 		awaitsPeer := !l.isClassified && l.peerNotice.Depth == maxTreeDepth && l.peerNotice.Root == l.Peer.Node && !t.isDemoted
@@ -189,8 +196,7 @@ func (t *pushTree) computePosition(l *peerLink, layout *hubs.Layout) (position t
 	default:
 		position.Distance += 2
 	}
-	isStretched := cmp.Or(cmp.Compare(position.Distance, t.former.Distance), cmp.Compare(position.Depth, t.former.Depth+maxDepthStretch)) > 0
-	return position, position.Root != t.former.Root || !isStretched
+	return position, l.peerNotice.Sequence >= t.findRequiredSequence(position)
 }
 
 // isAdoptable reports whether the peer of l, which offers position, is unlikely to be a former descendant.
@@ -211,7 +217,7 @@ func (t *pushTree) isAdoptable(l *peerLink, position treeNotice) bool {
 // computeHoldDown returns the time from the loss of a path until the host adopts one to root. A new root waits
 // one electionStep longer for each doubling of its Node, so most hosts adopt only the winner of an election.
 func (t *pushTree) computeHoldDown(root hostid.Node) time.Duration {
-	if root == t.former.Root {
+	if root == t.formerRoot {
 		return holdDown
 	}
 	return holdDown + electionStep*time.Duration(max(0, electionStepCount-bits.LeadingZeros64(uint64(root))))
@@ -221,7 +227,11 @@ func (t *pushTree) computeHoldDown(root hostid.Node) time.Duration {
 func (t *pushTree) selectParent() {
 	layout := hubs.ComputeLayout(t.State.ListPeerEpochs())
 	if t.updatedAt >= t.stretchEnd {
-		t.former = t.position
+		t.formerRoot = t.position.Root
+		if !t.State.Supports(replica.FeatureRootSequences) {
+			clear(t.knownPaths)
+			t.recordPosition()
+		}
 	}
 	t.hasSpokes, t.isInSpoke = len(layout.Spokes) > 0, !layout.IsHub(t.Self.Site)
 	t.updateDemotion()
@@ -257,7 +267,15 @@ func (t *pushTree) selectParent() {
 	if best != t.position || parent != t.parent {
 		t.movedAt = t.updatedAt
 	}
+	wasRoot := t.position.Root == t.Self.Node
 	t.parent, t.position = parent, best
+	for _, l := range t.links.gossipPeers {
+		l.requestedSequence = 0
+		if position, isPossible := t.computePosition(l, layout); !isPossible && position.Root != 0 && position.isNearerThan(best) {
+			l.requestedSequence = t.findRequiredSequence(position)
+		}
+	}
+	t.updateSequence(wasRoot)
 	if remaining := t.stretchEnd - t.updatedAt; remaining > 0 {
 		t.task.ScheduleWithin(remaining)
 	}
