@@ -332,7 +332,7 @@ func (h *Handshaker) addGossipLink(l *Link) {
 			h.links.ReleaseLink(l)
 			return
 		}
-		h.links.ReleaseLink(existing)
+		h.links.replaceLink(existing, l)
 	}
 	if len(h.links.Gossip) == MaxGossipLinkCount {
 		h.CountEvent("overlay.links_over_capacity")

@@ -46,6 +46,8 @@ type Link struct {
 	endpoint string
 	// dialID is the dialer's id of the link.
 	dialID env.LinkID
+	// replacedID, unless 0, is a removed link whose connection stays open until the dialer has this one; see Table.replaceLink.
+	replacedID env.LinkID
 	// RedirectKey is that of a dial's hello.
 	RedirectKey uint64
 	// HasFailedRedirect, RefusesSpokeRedirect and AcceptsSiteRedirect are those of the dialer's hello.

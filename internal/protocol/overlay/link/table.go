@@ -167,6 +167,7 @@ func (t *Table) HandleLinkDown(id env.LinkID, cause error) {
 // HandleFrame implements env.LinkHandler.
 func (t *Table) HandleFrame(id env.LinkID, frame []byte) {
 	if l := t.ByID[id]; l != nil {
+		t.closeReplacedLink(l)
 		if err := t.dispatchFrame(l, frame); err != nil {
 			if errors.Is(err, replica.ErrPlanConflict) {
 				t.events.HandlePlanConflict(l, err)
@@ -209,6 +210,25 @@ func (t *Table) ReleaseLink(l *Link) {
 		t.SendFrame(l, EncodeFrame(frameClose, CloseNotice{}))
 	}
 	t.CloseLink(l, nil)
+}
+
+// replaceLink releases existing for l. A close notice could overtake the hello on an inbound l, and leave
+// the dialer with neither link, so it waits for the dialer's next frame.
+func (t *Table) replaceLink(existing, l *Link) {
+	if !l.IsInbound {
+		t.ReleaseLink(existing)
+		return
+	}
+	l.replacedID = existing.ID
+	t.removeLink(existing, nil)
+}
+
+func (t *Table) closeReplacedLink(l *Link) {
+	if l.replacedID != 0 {
+		t.Transport.Send(l.replacedID, EncodeFrame(frameClose, CloseNotice{}), 0)
+		t.Transport.Close(l.replacedID)
+		l.replacedID = 0
+	}
 }
 
 // RefuseLink closes a link and reports the reason on both sides.
@@ -302,6 +322,7 @@ func (t *Table) dispatchFrame(l *Link, frame []byte) error {
 func (t *Table) removeLink(l *Link, cause error) {
 	l.IsClosed = true
 	delete(t.ByID, l.ID)
+	t.closeReplacedLink(l)
 	isOther := func(other *Link) bool { return other != l }
 	wasNeighbor := slices.Contains(t.Gossip, l)
 	switch {
