@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
-	"ringlet/internal/testing/knownbug"
 )
 
 // fragmentRing makes all hosts together write about recordCount records.
@@ -64,11 +62,37 @@ func TestOverloadedHostsPullLittleMoreThanWhatTheyLack(t *testing.T) {
 func TestOverloadedHostsPullLittleMoreThanWhatTheyLackAfterTheRootsCrash(t *testing.T) {
 	t.Parallel()
 	ratio := measureOverloadedRestart(t, func(f *fleet) []*host { return append(f.shuffleDescendants()[:6], f.findRoot()) })
-	var violation error
-	if ratio > 2 {
-		violation = fmt.Errorf("the hosts pulled %.1f records for each new one, expected at most 2", ratio)
+	assert.LessOrEqual(t, ratio, 2.0, "records pulled for each new one")
+}
+
+func TestOverloadedHostsStopAdvertisingALostRoot(t *testing.T) {
+	t.Parallel()
+	for randomSeed := range uint64(3) {
+		f := startCluster(t, randomSeed+1, fleetCIDR, 20, 10)
+		f.fragmentRing(20_000)
+		f.network.CPUShare = 0.002
+		lost := f.findRoot()
+		f.killHosts(append(f.shuffleDescendants()[:6], lost)...)
+		f.runGrants(400, 25*time.Second)
+		for _, current := range f.listRunning() {
+			require.NotEqual(t, lost.peer.Node, current.gossip.GetRoot(), "seed %d", randomSeed+1)
+		}
+		f.runUntil(5*time.Second, "convergence", f.isConverged)
 	}
-	knownbug.ExpectFailure(t, "N626", violation, "records for each new one")
+}
+
+// A split makes the paths longer, which needs the root's answer at version 6 and a timeout below it.
+func TestHostsAdoptALongerPathToARunningRoot(t *testing.T) {
+	t.Parallel()
+	for _, version := range []replica.Version{replica.Version5, replica.Version6} {
+		f := startClusterAt(t, version, 1, fleetCIDR, 60, 30, 30)
+		root := f.findRoot()
+		f.killHosts(f.shuffleDescendants()[:70]...)
+		f.runFor(2 * settleTime)
+		for _, current := range f.listRunning() {
+			require.Equal(t, root.peer.Node, current.gossip.GetRoot(), "version %d", version)
+		}
+	}
 }
 
 // Its neighbors pull from it too, whatever it has learned ahead of the next wave. The ring is therefore quiet at its restart.

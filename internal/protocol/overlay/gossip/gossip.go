@@ -31,7 +31,7 @@ type Replicator struct {
 func New(links *link.Table, queues *link.MessageQueues, observers *link.ObserverList) *Replicator {
 	r := &Replicator{Host: links.Host, links: &peerTable{Table: links, peers: make(map[env.LinkID]*peerLink)}}
 	epochs := &epochExchange{Host: r.Host}
-	r.tree = &pushTree{Host: r.Host, links: r.links, updatedAt: env.DistantPast, lostAt: env.DistantPast, ringChangedAt: env.DistantPast}
+	r.tree = &pushTree{Host: r.Host, links: r.links, updatedAt: env.DistantPast, lostAt: env.DistantPast, ringChangedAt: env.DistantPast, isDemoted: true}
 	r.fetcher = &epochFetcher{Host: r.Host, links: r.links, epochs: epochs, queues: queues}
 	r.waves = &waveRelay{Host: r.Host, links: r.links, tree: r.tree, epochs: epochs}
 	r.pulls = &puller{Host: r.Host, links: r.links, tree: r.tree, waves: r.waves, fetcher: r.fetcher, queues: queues, observers: observers}

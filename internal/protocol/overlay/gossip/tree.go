@@ -165,7 +165,7 @@ func (t *pushTree) updateTree() {
 			t.links.SendFrame(l.Link, link.EncodeFrame(link.FrameTreeNotice, completed))
 		}
 		// A resuming host joins the tree within GraftDelay. Only its parent then needs to pull from it.
-		awaitsPeer := !l.isClassified && l.peerNotice.Depth == maxTreeDepth && l.peerNotice.Root == l.Peer.Node && !t.isDemoted
+		awaitsPeer := !l.isClassified && l.peerNotice.Depth == maxTreeDepth && l.peerNotice.Root == l.Peer.Node && !t.IsResuming()
 		if awaitsPeer {
 			t.scheduleUpdate()
 		}
@@ -281,7 +281,7 @@ func (t *pushTree) selectParent() {
 	}
 }
 
-// updateDemotion keeps a host that has resumed from replacing a working root. That would cost an
+// updateDemotion keeps a host that has started or resumed from replacing a working root. That would cost an
 // election, and stop the waves until the host has caught up. It competes again once no neighbor has a better root.
 func (t *pushTree) updateDemotion() {
 	hasNotice, hasRoot := false, false
