@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
+	"ringlet/internal/testing/simulator/network"
 )
 
 // fragmentRing makes all hosts together write about recordCount records.
@@ -81,13 +83,15 @@ func TestOverloadedHostsStopAdvertisingALostRoot(t *testing.T) {
 	}
 }
 
-// A split makes the paths longer, which needs the root's answer at version 6 and a timeout below it.
+// A cut between two of three sites makes a path longer, which needs the root's answer at version 6 and a timeout below it.
 func TestHostsAdoptALongerPathToARunningRoot(t *testing.T) {
 	t.Parallel()
 	for _, version := range []replica.Version{replica.Version5, replica.Version6} {
 		f := startClusterAt(t, version, 1, fleetCIDR, 60, 30, 30)
 		root := f.findRoot()
-		f.killHosts(f.shuffleDescendants()[:70]...)
+		distant := f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.peer.Site != root.peer.Site })]
+		isCut := map[string]bool{root.peer.Site: true, distant.peer.Site: true}
+		f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site && isCut[from.Site] && isCut[to.Site] })
 		f.runFor(2 * settleTime)
 		for _, current := range f.listRunning() {
 			require.Equal(t, root.peer.Node, current.gossip.GetRoot(), "version %d", version)
