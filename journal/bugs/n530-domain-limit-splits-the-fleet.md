@@ -23,6 +23,13 @@ The link's check also bounded the memory for the epochs that a peer has named. A
 | Joiners | A list drops its oldest entries, and a flood is part of one list. | No |
 | The ring's records | None; batches and pages bound each frame. | No limit |
 
+**The work at that limit.** With the merge repaired, real daemons on two cores still failed the tester's case, in which six hosts vote in all 1,000 domains. Two costs were quadratic in the domains:
+
+| Cause | Symptom | Fix |
+|---|---|---|
+| After each new domain, a voter searched all domains for its neighbors, once for each domain in which it votes. | 35% of a voter's time; joins took over 25 s from 960 domains on. | It searches only that site's domains. |
+| Each message of a round named the epochs of all domains in which its sender votes. | A restart of the six hosts caused a round in every domain, and their rings still differed after 30 s. | It names only its own domain and the sender's site. The simulator's check of causality had never required more. |
+
 **Tests.** `replica/domainlimit_test.go` merges from both sides at versions 5 and 6. `TestSiteBeyondTheLimitGetsNoDomainAndAnExplanation` covers the founder, and `pullstate_test.go` the link.
 
 **Cost.** A retired site's empty domain stays in every replica and in each link's summary, now without a bound.
