@@ -51,6 +51,8 @@ type route struct {
 	link      env.LinkID
 	sequence  uint64
 	learnedAt time.Duration
+	// isDetour means that the message was a flooded claim. Its origin's direct attempt has failed, so a link to it may be cut.
+	isDetour bool
 	// other is the route to another process of the origin, or nil. Sequences
 	// do not order processes, so a unicast follows the routes to only one of them.
 	other *route
@@ -67,6 +69,7 @@ func (r *route) findProcessRoute(sequence uint64) *route {
 // learnRoute records that source has delivered m.
 func (r *Router) learnRoute(source *link.Link, m *link.Message) {
 	learned := route{link: source.ID, sequence: m.Sequence, learnedAt: r.Environment.Now()}
+	learned.isDetour = m.Scope != 0 && m.Kind == messaging.KindClaimRequest
 	if latest, found := r.routes.GetEntry(m.Origin); found {
 		switch known := latest.findProcessRoute(m.Sequence); {
 		case known != nil && known.sequence-m.Sequence <= maxReorderDistance:
@@ -252,7 +255,7 @@ func (r *Router) findAdjacentLink(node hostid.Node) *link.Link {
 func (r *Router) selectNextHop(source *link.Link, m *link.Message) *link.Link {
 	target := m.Targets[0]
 	adjacent := r.findAdjacentLink(target)
-	if adjacent != nil && adjacent.IsUp {
+	if latest, _ := r.routes.GetEntry(target); adjacent != nil && adjacent.IsUp && !latest.isDetour {
 		return adjacent
 	}
 	// Only a relay that the origin has chosen dials: a broken path would turn each flood into a dial from every host.
