@@ -112,7 +112,7 @@ func TestHolderRequestsTheRoundThatListsItsInheritedAddress(t *testing.T) {
 	holder.ExcludeFromLedger()
 	owner.ExcludeFromLedger()
 	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
-	holder.Crash()
+	holder.CrashKeeping(holder.Disk.CountUnsynced())
 	holder.Start()
 	cluster.RunFor(10 * time.Second)
 	holder.Crash()
