@@ -29,4 +29,4 @@ A paused root still stops all records for 5 to 7 s. **Its crash in an overloaded
 | The limit lasts 12 s in a busy fleet, unless a neighbor reports a new wave of that root. | 31 to 34 s. Interim roots were advertised after their abdication in the same way. |
 | A host that has started replaces no working root either. | 12 to 28 s, but restarts of other hosts pulled more, and three tests failed. A joiner with the least node ID therefore still causes an election. |
 
-A root's claim probably needs a sequence number. The two tests of overload had never selected the root on their seeds, and now exclude it. One of them is close to its limit: about 1 seed in 10 reaches its ratio of 2, before and after these changes.
+A sequence number in the root's claim later [fixed it](bugs/n626-crashed-root-in-an-overload.md). The two tests of overload had never selected the root on their seeds, and now exclude it. One of them is close to its limit: about 1 seed in 10 reaches its ratio of 2, before and after these changes.
