@@ -11,3 +11,5 @@
 **Test.** The step "rollback that skips the steps" of `TestChartConnectsRoutedSitesWithBGP`. It removes the previous pod and revision of one node for the expected failure.
 
 **Still open.** A node that reboots or joins during the halted rollout has no BIRD, and a pod that replaces no other makes no check. Its pods are unreachable until the release is back at the revision of the other nodes. The agent of commit `4c224661` makes no check at all, so a rollback to that release must first leave `bgp`; this case follows from the code and was not run.
+
+**Considered, not built.** `helm.sh/resource-policy: keep` on the DaemonSet `ringlet-bgp` would give such a node a BIRD. But Helm would then never delete it, also not after the documented steps or an uninstallation, and a joining node would still send VXLAN to nodes that refuse it.

@@ -6,7 +6,7 @@
 
 **Cause.** `Speaker.Run` killed BIRD at each stop unless its DaemonSet was gone, so the router saw a graceful restart.
 
-**Fix.** A replacement begins with the deletion of the pod's object, and a shutdown deletes none. So a signalled pod reads its own object, and keeps the routes only if that is deleted and the Node exists. The statuses 403 and 429 count as a deletion, because a rollback removes the permission and a large rollout can be throttled.
+**Fix.** A replacement begins with the deletion of the pod's object, and a shutdown deletes none. So a signalled pod reads its own object, and keeps the routes only if that is deleted and the Node exists. It retries each failure for 5 s, as [N496](n496-denial-counts-as-deleted-daemonset.md) has shown to be necessary. After that, the statuses 403 and 429 count as a deletion, because a rollback removes the permission and a large rollout can be throttled.
 
 | Rejected | Why |
 |---|---|

@@ -9,3 +9,5 @@
 **Open.** No fix was built. The released agent cannot change, and the plugin has no current source of the policy without it. A default address or a saved copy would bring back N498, which turns a refusal into a wrong address. The daemon could read the API server itself, at the price of a Kubernetes client in every host's daemon.
 
 **Test.** `TestPodStartsWhileAnAgentOfThePreviousReleaseRunsTheDaemon` is the expected failure.
+
+**Considered, not built.** The plugin could read the agent's file of served pods, as the agent does during an outage. That would restart those pods but no new one, and with a policy that nothing refreshes while the API server is reachable.

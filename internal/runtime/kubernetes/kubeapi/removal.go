@@ -37,12 +37,14 @@ func (c *Client) IsDaemonSetRemoved(ctx context.Context, name string) (isRemoved
 // A replacement begins with the pod's deletion, of which the kubelet has just heard from the API server. A shutdown
 // deletes no pod, and needs no API server. podName may be "", which counts as deleted.
 func (c *Client) IsNodeStopping(ctx context.Context, nodeName, podName string) (isStopping bool) {
+	isStopping = true
 	_ = wait.PollUntilContextTimeout(ctx, MinInterval, shutdownTimeout, true, func(ctx context.Context) (bool, error) {
 		var err error
 		if podName != "" {
 			var pod corev1.Pod
 			pod, err = c.GetPod(ctx, podName)
-			if isStopping = err == nil && pod.DeletionTimestamp == nil; isStopping {
+			if err == nil && pod.DeletionTimestamp == nil {
+				isStopping = true
 				return true, nil
 			}
 		}
@@ -51,10 +53,10 @@ func (c *Client) IsNodeStopping(ctx context.Context, nodeName, podName string) (
 			isStopping = IsAbsent(err)
 			return true, nil
 		}
-		// A rollback can remove the permission, and a large rollout can be throttled. The status 401 means
-		// that the pod's object is gone, as it is soon after that of its Node.
-		isStopping = !apierrors.IsForbidden(err) && !apierrors.IsTooManyRequests(err)
-		return !isStopping || apierrors.IsUnauthorized(err), nil
+		// A rollback can remove the permission, and a large rollout can be throttled. A lasting status 401 means
+		// that the pod's object is gone, as it is soon after that of its Node. A starting API server also denies requests.
+		isStopping = isStopping && !apierrors.IsForbidden(err) && !apierrors.IsTooManyRequests(err)
+		return false, nil
 	})
 	return isStopping
 }

@@ -54,3 +54,20 @@ func TestOnlyTheAPIServersConfirmationCountsAsRemoval(t *testing.T) {
 		})
 	}
 }
+
+func TestOneDenialDoesNotDecideWhetherTheNodeIsStopping(t *testing.T) {
+	t.Parallel()
+	for statusCode, deletionTime := range map[int]string{http.StatusUnauthorized: `"2030-01-01T00:00:00Z"`, http.StatusForbidden: "null"} {
+		var hasDenied atomic.Bool
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			if !hasDenied.Swap(true) {
+				writer.WriteHeader(statusCode)
+			}
+			_, _ = writer.Write([]byte(`{"metadata": {"deletionTimestamp": ` + deletionTime + `}}`))
+		}))
+		t.Cleanup(server.Close)
+		client, err := NewClient(&rest.Config{Host: server.URL}, "test")
+		require.NoError(t, err)
+		require.Equal(t, deletionTime == "null", client.IsNodeStopping(t.Context(), "a", "bgp"), "after the status %d", statusCode)
+	}
+}
