@@ -91,7 +91,9 @@ func TestHostsAdoptALongerPathToARunningRoot(t *testing.T) {
 		root := f.findRoot()
 		distant := f.hosts[slices.IndexFunc(f.hosts, func(current *host) bool { return current.peer.Site != root.peer.Site })]
 		isCut := map[string]bool{root.peer.Site: true, distant.peer.Site: true}
-		f.network.SetFilter(func(from, to *network.Machine) bool { return from.Site != to.Site && isCut[from.Site] && isCut[to.Site] })
+		f.network.SetFilter(func(from, to *network.Machine) bool {
+			return from.Site != to.Site && isCut[from.Site] && isCut[to.Site]
+		})
 		f.runFor(2 * settleTime)
 		for _, current := range f.listRunning() {
 			require.Equal(t, root.peer.Node, current.gossip.GetRoot(), "version %d", version)
