@@ -7,6 +7,7 @@ Each file records one design decision: the problem, the options with their figur
 ## Scale
 
 - [Where the time goes](where-the-time-goes.md)
+- [Refusals among 16,000 hosts](refusals-at-16000-hosts.md)
 - [Where the time went at cluster version 5, and where the fleet broke](where-the-time-went.md)
 - [16,000 hosts on many machines](sixteen-thousand-hosts.md)
 - [Why records, joins and reboots were slow among 16,000 daemons](record-spread-at-16000-hosts.md)
