@@ -16,6 +16,8 @@ type recipient struct {
 	node hostid.Node
 	// isForced is that of the request. Only the answer to an unforced one shows that node is a holder.
 	isForced bool
+	// needsSync is that of the request.
+	needsSync bool
 }
 
 type copyKey struct {
@@ -98,16 +100,16 @@ func (p *copyPlan) planForwarding(segment Segment, successors, spares []hostid.N
 	}
 }
 
-// planRemoval is for a host that is no holder. It deletes segment once all holders have it.
+// planRemoval is for a host that is no holder. It deletes segment once all holders have synced it.
 func (p *copyPlan) planRemoval(segment Segment, holders []hostid.Node) {
 	for _, holder := range holders {
 		// One transfer at a time is enough, because that holder forwards the segment.
-		if remote := p.requestCopy(segment, recipient{node: holder}); remote != nil && remote.failure == 0 && !remote.isComplete(segment) {
+		if remote := p.requestDurableCopy(segment, recipient{node: holder}); remote != nil && remote.failure == 0 && !remote.isComplete(segment) {
 			return
 		}
 	}
 	isMissing := func(holder hostid.Node) bool {
-		remote := p.copies[copyKey{segment.ID, recipient{node: holder}}]
+		remote := p.copies[copyKey{segment.ID, recipient{node: holder, needsSync: true}}]
 		return remote == nil || !remote.isComplete(segment)
 	}
 	if len(holders) > 0 && !slices.ContainsFunc(holders, isMissing) {
@@ -132,9 +134,10 @@ func (p *copyPlan) planHandover(segment Segment, candidates []hostid.Node) {
 	var usable []hostid.Node
 	var isExpired, isRefused, hasUnreachable bool
 	for _, node := range candidates {
-		key := copyKey{segment.ID, recipient{node: node, isForced: true}}
-		remote := cmp.Or(r.copies[key], &remoteCopy{})
-		p.copies[key] = remote
+		remote := p.keepCopy(segment, recipient{node: node, isForced: true})
+		if remote.isComplete(segment) && !remote.isExpired() {
+			remote = p.keepCopy(segment, recipient{node: node, isForced: true, needsSync: true})
+		}
 		isRefused = isRefused || remote.failure == unwritableSize
 		switch {
 		case remote.isExpired():
@@ -152,7 +155,7 @@ func (p *copyPlan) planHandover(segment Segment, candidates []hostid.Node) {
 		node := slices.MinFunc(usable, func(first, second hostid.Node) int {
 			return cmp.Compare(r.handoverFailures[first], r.handoverFailures[second])
 		})
-		p.requestCopy(segment, recipient{node: node, isForced: true})
+		p.requestDurableCopy(segment, recipient{node: node, isForced: true})
 	case isExpired:
 	case hasUnreachable && !isRefused:
 		p.handover.UnreachedCount++
@@ -161,14 +164,30 @@ func (p *copyPlan) planHandover(segment Segment, candidates []hostid.Node) {
 	}
 }
 
+// keepCopy carries what is known of target's copy of segment over to this plan.
+func (p *copyPlan) keepCopy(segment Segment, target recipient) *remoteCopy {
+	key := copyKey{segment.ID, target}
+	p.copies[key] = cmp.Or(p.copies[key], p.replicator.copies[key], &remoteCopy{})
+	return p.copies[key]
+}
+
+// requestDurableCopy is requestCopy for a host that is about to drop segment. Only a complete copy is
+// synced, so that a long transfer does not compete with the recipient's allocations for its disk.
+func (p *copyPlan) requestDurableCopy(segment Segment, target recipient) *remoteCopy {
+	if remote := p.requestCopy(segment, target); remote == nil || !remote.isComplete(segment) {
+		return remote
+	}
+	target.needsSync = true
+	return p.requestCopy(segment, target)
+}
+
 // requestCopy adds the part of segment that target lacks to this plan or a later one. It returns nil if target is unreachable.
 func (p *copyPlan) requestCopy(segment Segment, target recipient) *remoteCopy {
-	r, key := p.replicator, copyKey{segment.ID, target}
+	r := p.replicator
 	if target.node == r.Self.Node || r.Network.IsUnreachable(target.node) {
 		return nil
 	}
-	remote := cmp.Or(r.copies[key], &remoteCopy{})
-	p.copies[key] = remote
+	remote := p.keepCopy(segment, target)
 	switch {
 	case remote.isComplete(segment):
 	case r.Environment.Now() < remote.retryAt || len(p.parts) == maxPartCount || (len(p.parts) > 0 && p.recipient != target):

@@ -50,6 +50,8 @@ type copyRequest struct {
 	Parts []part `cbor:"2,keyasint"`
 	// IsForced asks a host that is no holder to store the parts too.
 	IsForced bool `cbor:"3,keyasint,omitempty"`
+	// NeedsSync asks for sizes that outlast a power failure. Commit 6a547762 ignores it.
+	NeedsSync bool `cbor:"4,keyasint,omitempty"`
 }
 
 type copyAnswer struct {
@@ -127,7 +129,7 @@ type HandoverResult struct {
 }
 
 // HandOver is for a host that has left, and accepts no copy from then on. It calls done once each
-// stored segment is on another host, or no candidate for it is left. A later call tries them all again.
+// stored segment is durable on another host, or no candidate for it is left. A later call tries them all again.
 func (r *Replicator) HandOver(done func(HandoverResult)) {
 	if r.handoverFailures == nil {
 		for _, remote := range r.copies {
@@ -209,7 +211,7 @@ func (r *Replicator) sendParts(target recipient, parts []part) {
 	r.queries.Start(query.Query[copyAnswer]{
 		Targets: []hostid.Node{target.node}, Timeout: copyTimeout, Interval: copyTimeout,
 		BuildRequest: func(id uint64, _ time.Duration) any {
-			return &copyRequest{ID: id, Parts: parts, IsForced: target.isForced}
+			return &copyRequest{ID: id, Parts: parts, IsForced: target.isForced, NeedsSync: target.needsSync}
 		},
 		HandleAnswer: func(from hostid.Node, answer *copyAnswer) (isAccepted bool, err error) {
 			if from != target.node || len(answer.Sizes) != len(parts) {
@@ -302,6 +304,25 @@ func (r *Replicator) adaptHandover(node hostid.Node, hasProgressed bool, byteCou
 	}
 }
 
+// syncParts syncs the segments of parts that sizes reports as stored. After an error it replaces their sizes with unwritableSize.
+func syncParts(store Store, parts []part, sizes []int64) {
+	isStored := func(size int64) bool { return size > 0 && size != ExpiredSize }
+	var ids []SegmentID
+	for index, size := range sizes {
+		if isStored(size) {
+			ids = append(ids, parts[index].Segment)
+		}
+	}
+	if len(ids) == 0 || store.Sync(ids) == nil {
+		return
+	}
+	for index, size := range sizes {
+		if isStored(size) {
+			sizes[index] = unwritableSize
+		}
+	}
+}
+
 // handleRequest refuses an unforced part unless this host is a holder under its own member tables. So two
 // hosts with different tables cannot each delete a segment because the other has it.
 func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error {
@@ -330,6 +351,9 @@ func (r *Replicator) handleRequest(from hostid.Node, request *copyRequest) error
 				size = unwritableSize
 			}
 			answer.Sizes[index] = size
+		}
+		if request.NeedsSync {
+			syncParts(r.Store, request.Parts, answer.Sizes)
 		}
 		answer.Generation = r.Store.GetGeneration()
 	}, func() {

@@ -72,6 +72,8 @@ type Store interface {
 	ReadAll(id SegmentID, buffer []byte) ([]byte, error)
 	// Append writes data if the segment has offset bytes, and returns its size or ExpiredSize.
 	Append(id SegmentID, offset int64, data []byte) (size int64, err error)
+	// Sync makes the bytes that Append has reported for the stored segments ids durable.
+	Sync(ids []SegmentID) error
 	Delete(id SegmentID) error
 	// GetGeneration returns a value that changes whenever the store may have lost bytes that Append has reported.
 	GetGeneration() uint64

@@ -98,6 +98,39 @@ func TestHandoverOutlastsTheRetirementAndACut(t *testing.T) {
 	}
 }
 
+// N652: the recipients of a handover answered from the page cache, as did the holders to which they passed it on.
+func TestHandoverOutlastsAPowerFailure(t *testing.T) {
+	t.Parallel()
+	for _, joinerCount := range []int{0, 12} {
+		for leaverIndex := range 6 {
+			f := startFleet(t, simulator.Options{Seed: 1}, 5, 1)
+			leaver := f.Hosts[leaverIndex]
+			requireClaim(t, leaver, "last")
+			at := f.passTime(time.Second)
+			requireRelease(t, leaver, "last")
+			f.leaveCluster(leaver)
+			require.True(t, f.RunUntil(time.Minute, leaver.IsDestroyed))
+			if joinerCount > 0 {
+				// The joiners replace holders, which then delete their synced copies.
+				serving := f.FilterHosts((*simulator.Host).IsServing)
+				f.AddHosts("a", joinerCount)
+				f.SetSeeds(serving...)
+				f.RunFor(3 * time.Minute)
+			}
+			survivors := f.FilterHosts((*simulator.Host).IsAlive)
+			for _, host := range survivors {
+				f.stopHost(host)
+				f.getMachine(host).dropUnsyncedBytes()
+			}
+			for _, host := range survivors {
+				f.startHost(host)
+			}
+			f.RunFor(time.Minute)
+			require.Equal(t, []string{"last"}, listIDs(f.lookUpHolder(survivors[0], staticOffset, at)), "%s left before %d joins", leaver, joinerCount)
+		}
+	}
+}
+
 func TestLeaveEndsIfNoHostAcceptsTheHistory(t *testing.T) {
 	f := startFleet(t, simulator.Options{Seed: 1}, 4)
 	for _, host := range f.Hosts[1:] {

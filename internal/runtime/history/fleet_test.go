@@ -3,6 +3,7 @@ package history
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +37,8 @@ type machine struct {
 	dataDirectory string
 	clockOffset   time.Duration
 	isFull        bool
+	// syncedSizes maps the path of each synced file to its size at that sync.
+	syncedSizes sync.Map
 	// isRecording applies from the next start. Without it, the process resembles a release that has no history.
 	isRecording bool
 
@@ -85,7 +88,7 @@ func (f *fleet) attachService(host *simulator.Host) {
 		return
 	}
 	m.store = NewStore(m.dataDirectory, DefaultLimits)
-	m.store.clock = m
+	m.store.clock, m.store.syncPath = m, m.recordSync
 	m.store.measureFreeBytes = func() (int64, error) {
 		if m.isFull {
 			return 0, nil
@@ -206,6 +209,22 @@ func (m *machine) writeFiles(files map[string][]byte) {
 	require.NoError(m.fleet.t, os.MkdirAll(filepath.Join(m.dataDirectory, DirectoryName), 0o700))
 	for path, content := range files {
 		require.NoError(m.fleet.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func (m *machine) recordSync(path string) error {
+	status, err := os.Stat(path)
+	if err == nil {
+		m.syncedSizes.Store(path, status.Size())
+	}
+	return err
+}
+
+// dropUnsyncedBytes leaves the least that a power failure may leave.
+func (m *machine) dropUnsyncedBytes() {
+	for path := range m.readFiles() {
+		size, _ := m.syncedSizes.LoadOrStore(path, int64(0))
+		require.NoError(m.fleet.t, os.Truncate(path, size.(int64)))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/protocol/timeline"
@@ -26,6 +27,8 @@ const (
 	minFreeBytes = 128 << 20
 	// minStoreMiB has room for the current segments of three hosts.
 	minStoreMiB, maxStoreMiB = 8, 1 << 14
+	// maxConcurrentSyncCount is the number of syncs that can share one commit of the file system.
+	maxConcurrentSyncCount = 32
 	// fileNameFormat holds a segment's start, node and site hash.
 	fileNameFormat = "%d-%016x-%08x.v1"
 )
@@ -52,14 +55,15 @@ func (l Limits) Validate() error {
 // DefaultLimits hold three copies of the history of about 15,000 starts a day.
 var DefaultLimits = Limits{Retention: 30 * 24 * time.Hour, MaxMiB: 256}
 
-// Store is a timeline.Store with one file per segment. It never syncs them, so that it does not compete
+// Store is a timeline.Store with one file per segment. Only Sync syncs them, so that it rarely competes
 // with allocations for the disk. Beyond its limits it deletes the oldest segments.
 type Store struct {
 	directory string
 	limits    Limits
-	// clock and measureFreeBytes are replaced in tests.
+	// clock, measureFreeBytes and syncPath are replaced in tests.
 	clock            clock
 	measureFreeBytes func() (int64, error)
+	syncPath         func(path string) error
 
 	// writeMutex orders the changes of the directory, and guards expiredUntil.
 	writeMutex sync.Mutex
@@ -77,14 +81,14 @@ type Store struct {
 // NewStore returns an empty store. Load adds the segments in dataDirectory.
 func NewStore(dataDirectory string, limits Limits) *Store {
 	s := &Store{
-		directory: filepath.Join(dataDirectory, DirectoryName), limits: limits, clock: &systemClock{},
+		directory: filepath.Join(dataDirectory, DirectoryName), limits: limits, clock: &systemClock{}, syncPath: syncPath,
 		measureFreeBytes: func() (int64, error) {
 			var status unix.Statfs_t
 			err := unix.Statfs(dataDirectory, &status)
 			return int64(status.Bavail) * status.Bsize, err
 		},
 	}
-	// The files are never synced, so each start may follow a loss.
+	// Most files are not synced, so each start may follow a loss.
 	s.generation.Store(rand.Uint64())
 	return s
 }
@@ -261,6 +265,28 @@ func (s *Store) appendToFile(id timeline.SegmentID, data []byte) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
+}
+
+// Sync implements timeline.Store. It holds no mutex, so a slow disk delays no Append.
+func (s *Store) Sync(ids []timeline.SegmentID) error {
+	paths := []string{filepath.Dir(s.directory), s.directory}
+	for _, id := range ids {
+		paths = append(paths, s.getPath(id))
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSyncCount)
+	for _, path := range paths {
+		group.Go(func() error { return s.syncPath(path) })
+	}
+	return group.Wait()
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Delete implements timeline.Store.
