@@ -61,6 +61,8 @@ type KernelState struct {
 	UnknownSandboxCount int
 	// Configured holds every address that the scan has found.
 	Configured []netip.Addr
+	// Reserved holds the reserved addresses that a container has without an allocation.
+	Reserved []netip.Addr
 	// Err, if not nil, means that Configured lacks the addresses of the host's own interfaces.
 	Err error
 	// Overlaps lists the host's other uses of the addresses that the change adds.

@@ -30,7 +30,8 @@ type Inspection struct {
 	// their owner, and those that it holds without owning them. Only a claim can protect such an address,
 	// and it may arrive after the owner has allocated it.
 	Unprotected []netip.Addr
-	// UnknownSandboxCount is that of KernelState.
+	// Reserved and UnknownSandboxCount are those of KernelState.
+	Reserved            []netip.Addr
 	UnknownSandboxCount int
 	// Unimported lists, during an import, the addresses of the host's own interfaces that it has not allocated.
 	Unimported []netip.Addr
@@ -57,7 +58,8 @@ func (a *Auditor) InspectFleet(change block.Change, done func(*Survey, []Inspect
 			}
 			byNode[from] = Inspection{
 				Host: answer.describeHost(), ScanError: kernel.ScanError, Restriction: kernel.Restriction, UnknownSandboxCount: answer.UnknownSandboxCount,
-				Unprotected: answer.Unprotected, Unimported: answer.Unimported, Allocated: &answer.held, Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
+				Unprotected: answer.Unprotected, Reserved: answer.Reserved, Unimported: answer.Unimported, Allocated: &answer.held,
+				Overlaps: answer.Overlaps, LacksIPv6: answer.LacksIPv6, Joiners: answer.Joiners,
 			}
 		},
 		done: func(unanswered hostSet) {

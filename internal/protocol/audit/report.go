@@ -82,6 +82,8 @@ type report struct {
 	Unprotected []netip.Addr `cbor:"31,keyasint,omitempty"`
 	// Unimported accompanies Unprotected.
 	Unimported []netip.Addr `cbor:"37,keyasint,omitempty"`
+	// Reserved accompanies Unprotected. It holds the first MaxSuspectCount addresses of KernelState.Reserved.
+	Reserved []netip.Addr `cbor:"45,keyasint,omitempty"`
 	// Overlaps and LacksIPv6 accompany Unprotected.
 	Overlaps  overlap.Findings `cbor:"11,keyasint,omitempty"`
 	LacksIPv6 bool             `cbor:"12,keyasint,omitempty"`
@@ -175,6 +177,7 @@ func (a *Auditor) buildReport(request *pollRequest, kernel KernelState) *report 
 	}
 	if request.NeedsUnprotected {
 		answer.Unprotected = a.listUnprotected(request.Change, kernel.Configured)
+		answer.Reserved = kernel.Reserved[:min(len(kernel.Reserved), MaxSuspectCount)]
 		answer.Unimported = a.listUnimported(kernel.Configured)
 		answer.Overlaps, answer.LacksIPv6, answer.Joiners = kernel.Overlaps, kernel.LacksIPv6, a.host.ListJoiners()
 	}

@@ -31,6 +31,24 @@ func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func
 		"first stop those containers or remove the addresses, and release any allocation that holds one", formatList("%s", configured))
 }
 
+// checkReservedAddresses refuses if a container of one of successors has a reserved address that isAffected selects. The lost
+// state may have allocated it, and the next owner would report it as vacant. On any other host the container is a router.
+func (r *Runner) checkReservedAddresses(successors []audit.Inspection, isAffected func(netip.Addr) bool) error {
+	var reserved []string
+	for _, inspection := range successors {
+		for _, address := range inspection.Reserved {
+			if isAffected(address) {
+				reserved = append(reserved, fmt.Sprintf("%s on host %q", address, inspection.Host))
+			}
+		}
+	}
+	if len(reserved) == 0 {
+		return nil
+	}
+	return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because containers have reserved addresses whose allocations may have been lost with "+
+		"their host's state: %s; first stop those containers", formatList("%s", reserved))
+}
+
 func (r *Runner) checkScansComplete(inspections []audit.Inspection) error {
 	var incomplete []string
 	for _, inspection := range inspections {

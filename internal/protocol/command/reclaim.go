@@ -118,8 +118,12 @@ func (r *Runner) checkDestroyed(request api.ReclaimRequest, done func([]api.Unch
 		if err == nil {
 			err = r.checkSuccessors(declared, survey)
 		}
+		successors := r.selectSuccessors(inspections, func(member *epoch.Member) bool { return declared[member.ID.String()] })
+		if err == nil {
+			err = r.checkReservedAddresses(successors, isAffected)
+		}
 		if err == nil && !request.IgnoresSandboxes {
-			err = r.checkSandboxes(r.selectSuccessors(inspections, func(member *epoch.Member) bool { return declared[member.ID.String()] }))
+			err = r.checkSandboxes(successors)
 		}
 		if err == nil && !request.SkipsSilent {
 			err = r.checkJoiners(declared, survey, inspections)

@@ -78,6 +78,9 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, ignoresSandboxe
 			return
 		}
 		err := r.checkInterfaces(r.omitUnimportedAddresses(survey, inspections), isLocked)
+		if err == nil {
+			err = r.checkReservedAddresses(r.selectClosedSuccessors(inspections), isLocked)
+		}
 		if err == nil && !ignoresSandboxes {
 			err = r.checkClosedSuccessorScans(inspections)
 		}
@@ -85,8 +88,12 @@ func (r *Runner) checkRelease(required map[hostid.Node]api.Host, ignoresSandboxe
 	})
 }
 
+func (r *Runner) selectClosedSuccessors(inspections []audit.Inspection) []audit.Inspection {
+	return r.selectSuccessors(inspections, func(member *epoch.Member) bool { return r.node.Replica.IsClosed(member.ID.Domain) })
+}
+
 // checkClosedSuccessorScans refuses if a host that has replaced a closed domain's member may have a container whose address no scan shows.
 func (r *Runner) checkClosedSuccessorScans(inspections []audit.Inspection) error {
-	successors := r.selectSuccessors(inspections, func(member *epoch.Member) bool { return r.node.Replica.IsClosed(member.ID.Domain) })
+	successors := r.selectClosedSuccessors(inspections)
 	return cmp.Or(r.checkSandboxes(successors), r.checkScansUnrestricted(successors))
 }

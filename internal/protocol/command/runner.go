@@ -109,6 +109,7 @@ func (r *Runner) readKernel(change block.Change, done func(audit.KernelState)) {
 	}, func() {
 		r.node.Allocator.Quarantine.AwaitScan(func() {
 			state.Configured = append(state.Configured, r.node.Gate.LatestScan().Addresses...)
+			state.Reserved = r.node.Gate.ListReservedWithoutAllocation()
 			sandboxes, _ := r.node.Gate.ListUnknownSandboxes()
 			state.UnknownSandboxCount = len(sandboxes)
 			done(state)

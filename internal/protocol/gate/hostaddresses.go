@@ -1,6 +1,9 @@
 package gate
 
 import (
+	"maps"
+	"net/netip"
+	"slices"
 	"time"
 
 	"ringlet/internal/core/block"
@@ -23,6 +26,19 @@ func (g *Gate) isShared(offset block.Offset) bool {
 	}
 	reservation, _ := g.local.Plan().LookupReservation(offset)
 	return reservation.IsShared
+}
+
+// ListReservedWithoutAllocation returns the addresses that a container has without an allocation, and that a reservation covers.
+// The gate ignores those, because a reservation is also how an operator declares a router.
+func (g *Gate) ListReservedWithoutAllocation() (addresses []netip.Addr) {
+	plan := g.local.Plan()
+	for _, offset := range slices.Sorted(maps.Keys(g.latest.Configured)) {
+		reservation, isFound := plan.LookupReservation(offset)
+		if _, isAllocated := g.local.LookupOffset(offset); isFound && !reservation.IsStatic && !isAllocated && !g.latest.isOnlyOnHost(offset) {
+			addresses = append(addresses, plan.ToAddress(offset))
+		}
+	}
+	return addresses
 }
 
 // ListSharedOffsets returns the offsets of this host's interfaces that are protected for every host that has them.
