@@ -38,6 +38,8 @@ type storedDeferral struct {
 	// ProofEpoch, unless 0, is the epoch of ProofDomain whose checkpoint the ring must include before any blocker is removed.
 	ProofEpoch  uint32        `cbor:"4,keyasint,omitempty"`
 	ProofDomain hostid.Domain `cbor:"5,keyasint,omitempty"`
+	// HasAwaitedGrants means that a whole GrantWaitDuration has passed since the latest confirmation that set MayBeClone.
+	HasAwaitedGrants bool `cbor:"6,keyasint,omitempty"`
 }
 
 // DeferralHost is what a Deferral needs from the other components.
@@ -75,7 +77,7 @@ func NewDeferral(environment *env.Environment, state *replica.Replica, local *al
 		d.stored.MayBeClone = false
 		d.saveDeferral()
 	})
-	d.grantTask = env.NewTask(environment, func() { local.SetAwaitingGrants(false) })
+	d.grantTask = env.NewTask(environment, d.finishGrantWait)
 	return d
 }
 
@@ -88,7 +90,8 @@ func (d *Deferral) Start() {
 	})
 	d.applyDeferral()
 	// The previous process may have ended before its first grant.
-	if owned := d.local.CopySpace().Owned; d.stored.MayBeClone && owned.CopyIntersection(block.NewSet(d.stored.Spans...)).Count() == owned.Count() {
+	if owned := d.local.CopySpace().Owned; d.stored.MayBeClone && !d.stored.HasAwaitedGrants &&
+		owned.CopyIntersection(block.NewSet(d.stored.Spans...)).Count() == owned.Count() {
 		d.awaitGrants()
 	}
 }
@@ -130,6 +133,7 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 	blockers = append(blockers, d.stored.Blockers...)
 	slices.SortFunc(blockers, hostid.ID.Compare)
 	d.stored.Spans, d.stored.Blockers, d.stored.MayBeClone = spans, slices.Compact(blockers), d.stored.MayBeClone || confirmation.HasNewEndpoint
+	d.stored.HasAwaitedGrants = d.stored.HasAwaitedGrants && !confirmation.HasNewEndpoint
 	if confirmation.MayLackRecord && len(blockers) > 0 {
 		d.stored.ProofEpoch, d.stored.ProofDomain = newest.Number+proofRoundCount, newest.Domain
 	} else if confirmation.LacksCheckpoint && (d.stored.ProofEpoch < newest.Number || d.stored.ProofDomain != newest.Domain) {
@@ -146,6 +150,15 @@ func (d *Deferral) BeginIfNeeded(self hostid.ID, confirmation Confirmation) {
 func (d *Deferral) awaitGrants() {
 	d.local.SetAwaitingGrants(true)
 	d.grantTask.Reschedule(GrantWaitDuration)
+}
+
+// finishGrantWait records the end of the wait. The host uses deferred addresses from now on, so a restart need not repeat it.
+func (d *Deferral) finishGrantWait() {
+	d.local.SetAwaitingGrants(false)
+	if d.stored.MayBeClone && !d.stored.HasAwaitedGrants {
+		d.stored.HasAwaitedGrants = true
+		d.saveDeferral()
+	}
 }
 
 func (d *Deferral) applyDeferral() {

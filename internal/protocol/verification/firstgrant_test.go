@@ -1,7 +1,6 @@
 package verification_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"ringlet/internal/protocol/refill"
 	"ringlet/internal/protocol/verification"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -69,11 +67,22 @@ func TestHostWithANewEndpointAllocatesAtOnceAfterARestart(t *testing.T) {
 	host.Start()
 	call := host.AllocateNext().Wait()
 	require.NoError(t, call.Err)
-	var violation error
-	if call.Latency >= 10*time.Millisecond {
-		violation = fmt.Errorf("a start beside free addresses took %s", call.Latency)
+	require.Less(t, call.Latency, 10*time.Millisecond)
+}
+
+func TestFinishedGrantWaitDoesNotCoverTheNextNewEndpoint(t *testing.T) {
+	cluster, _, host := confirmCloneOnSlowLinks(t)
+	cluster.RunFor(time.Minute)
+	moveHost(cluster, host, "next:7946")
+	host.Start()
+	for deadline := cluster.Now() + time.Minute; !host.Node.Verifier.IsConfirmed(); cluster.RunFor(time.Millisecond) {
+		require.Less(t, cluster.Now(), deadline)
 	}
-	knownbug.ExpectFailure(t, "N372", violation, "a start beside free addresses took")
+	cluster.Isolate(host)
+	cluster.RunFor(50 * time.Millisecond)
+	host.Crash()
+	host.Start()
+	require.Greater(t, host.AllocateNext().Wait().Latency, 500*time.Millisecond)
 }
 
 // The image predates the adoption of the founder's range, which the clone adopts after its confirmation.
