@@ -142,12 +142,18 @@ func TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers(t *testing.T) {
 	cluster.Partition(owners, requesters)
 	cluster.RunFor(time.Minute)
 	// A single pair of hosts may happen to have a route.
-	var violation error
-	for index := 0; index < len(owners) && violation == nil; index++ {
+	for index, owner := range owners {
 		exhaustFloodBudget(t, cluster, requesters[index])
-		violation = requesters[index].Claim(refilltest.FindLowestFree(owners[index])).Wait().Err
+		require.NoError(t, requesters[index].Claim(refilltest.FindLowestFree(owner)).Wait().Err, "the owner is %s", owner)
 	}
-	knownbug.ExpectFailure(t, "N284", violation, "has not granted it")
+}
+
+func TestClaimReachesItsOwnerAcrossANewCutAfterManyOthers(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 3)
+	owner, requester := cluster.Hosts[0], cluster.Hosts[1]
+	exhaustFloodBudget(t, cluster, requester)
+	cluster.Partition([]*simulator.Host{owner}, []*simulator.Host{requester})
+	knownbug.ExpectFailure(t, "N284", requester.Claim(refilltest.FindLowestFree(owner)).Wait().Err, "has not granted it")
 }
 
 func TestClaimFromAnotherSiteWaitsForNoOtherExport(t *testing.T) {
