@@ -101,6 +101,7 @@ func New(host *transfer.Host, sender *transfer.Sender, timeouts Timeouts, resolv
 // Start follows the start of package ownership.
 func (c *Claims) Start() {
 	watchSilentHolders(c.host, c.sender)
+	startWithdrawer(c.host)
 	c.host.State.Subscribe(func(replica.Change) { c.claimBack.scheduleRetry() })
 	c.host.Member.Subscribe(func() {
 		c.postClaims()
@@ -239,6 +240,12 @@ func (batches claimBatches) sendRequests(host *transfer.Host, isRepeated map[hos
 }
 
 func (c *Claims) handleClaimReply(from hostid.Node, reply *claimReply) error {
+	if reply.Withdrawal != nil {
+		if err := transfer.CheckSender(from, reply.Withdrawal.Holder.Node); err != nil {
+			return err
+		}
+		return c.host.Owner.RecordWithdrawal(reply.Withdrawal)
+	}
 	if err := transfer.CheckLength("claim results", len(reply.Held)+len(reply.Moved)+len(reply.Retained), maxBatchSize); err != nil {
 		return err
 	}

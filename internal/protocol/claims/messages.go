@@ -80,6 +80,8 @@ type claimReply struct {
 	Proof *duplicates.Proof `cbor:"11,keyasint,omitempty"`
 	// Transfers holds the records behind Moved.
 	Transfers ring.Records `cbor:"12,keyasint,omitempty"`
+	// Withdrawal is the only content of a flood that answers no request. Commit 6a547762 relays and ignores it.
+	Withdrawal *ownership.Withdrawal `cbor:"13,keyasint,omitempty"`
 	// HolderNames has the names of those containers of Held that have one.
 	HolderNames map[block.Offset]string `cbor:"20,keyasint,omitempty"`
 }

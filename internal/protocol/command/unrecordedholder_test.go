@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/epoch"
+	"ringlet/internal/core/hold"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -103,6 +104,47 @@ func TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt(t *testing.T) {
 	err := owner.Claim(offset).Wait().Err
 	knownbug.ExpectFailure(t, "N376", err, "has reported an allocation or an interface with")
 	require.ErrorIs(t, err, allocator.ErrAddressInUse)
+}
+
+// N376: only a round could end an entry.
+func TestReachableHolderWithdrawsItsEntryWithoutAQuorum(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5, 3)
+	holder, owner, requester := sites[0][1], sites[1][0], sites[1][1]
+	offset := owner.Allocate("static").Wait().Result
+	holder.ExcludeFromLedger()
+	owner.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "web", Offset: offset})
+	sites[0][4].Crash() // The round that suspends this host lists the address.
+	cluster.RunFor(time.Minute)
+	sites[0][2].Crash()
+	sites[0][3].Crash()
+	// A claim would move the address to its holder.
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Type != "claimRequest" || message.From != holder {
+			message.Deliver()
+		}
+	}
+	require.NoError(t, owner.Release("static").Wait().Err)
+	requireListed := func() {
+		t.Helper()
+		cluster.RunFor(15 * time.Second)
+		require.ErrorContains(t, owner.Claim(offset).Wait().Err, "has reported an allocation or an interface with")
+	}
+	requireListed()
+	holder.Kernel.Configured.Add(offset)
+	require.NoError(t, holder.Release("web").Wait().Err)
+	requireListed()
+	holder.Kernel.Configured.Remove(offset)
+	cluster.RunFor(time.Minute)
+	require.False(t, owner.Node.Allocator.HasHold(hold.ListedHolder, offset))
+
+	holder.Kernel.Configured.Add(offset)
+	holder.Node.Allocator.Quarantine.AwaitScan(func() {})
+	requireListed()
+	holder.Kernel.Configured.Remove(offset)
+	cluster.RunFor(5 * time.Minute)
+	require.True(t, owner.Node.Replica.Epoch(holder.ID().Domain).CollectUnowned(holder.ID()).Contains(offset))
+	require.NoError(t, requester.Claim(offset).Wait().Err)
 }
 
 func TestHolderRequestsTheRoundThatListsItsInheritedAddress(t *testing.T) {

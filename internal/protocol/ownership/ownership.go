@@ -53,6 +53,7 @@ type Ownership struct {
 	quarantines    []quarantine
 	disconnections map[block.Offset]disconnection
 	remoteHolders  map[block.Offset]remoteHolder
+	withdrawals    map[hostid.ID]*Withdrawal
 	observers      []func()
 	rewriteTask    *env.Task
 	isRewriteDue   bool
@@ -69,6 +70,7 @@ func New(environment *env.Environment, state *replica.Replica, member Membership
 		member:        member,
 		local:         local,
 		remoteHolders: make(map[block.Offset]remoteHolder),
+		withdrawals:   make(map[hostid.ID]*Withdrawal),
 
 		handleTransfer: func() {},
 	}
