@@ -14,6 +14,4 @@ Starts still ordered space, and a second tester saw a host with two starts a sec
 
 **Cost.** Until the search succeeds, the host's reserve may consist of gated addresses. A start then waits for a grant, or for the search if the host is cut off.
 
-**Still open.** Below cluster version 4, the log is the same whether or not a release has had its search. Passing it could give a duplicate, and ordering nothing would refuse starts beside free addresses. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchBelowVersion4` is expected to fail.
-
-**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](../minimum-cluster-version.md)). The bug needs releases that were logged below that version, and that no snapshot has dropped. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchAfterAMigration` replaces the expected failure.
+**Logs from below cluster version 4.** Those record no passes, and this case stayed open for fear that passing such a release could give a duplicate. But that holds only for an address that the host still owns. Any other has had an owner that could allocate it at any time, so a search protects nothing. A replayed release that the host does not own now waits only for the first scan, whatever the log's version. `TestStartsCollectNoSpaceDuringASlowDescriptorSearchAfterAMigration` was the expected failure.

@@ -103,7 +103,7 @@ func (l *List) finishReplay() {
 	l.lastReplayedNumber, l.awaitsFirstScan = l.lastNumber, true
 	for offset, replayed := range l.records {
 		// Another host may allocate such an address at any time, so a second search protects nothing.
-		if replayed.earlierPass == PassLogged && !l.holds.IsOwned(offset) {
+		if replayed.earlierPass != notPassed && !l.holds.IsOwned(offset) {
 			replayed.isUnseen = false
 		}
 		// In a log below cluster version 4, only the transfer of an address shows that it has passed.

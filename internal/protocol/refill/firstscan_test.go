@@ -9,7 +9,6 @@ import (
 
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/refilltest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -82,7 +81,7 @@ func TestStartsCollectNoSpaceDuringASlowDescriptorSearch(t *testing.T) {
 }
 
 func TestStartsCollectNoSpaceDuringASlowDescriptorSearchAfterAMigration(t *testing.T) {
-	knownbug.ExpectFailure(t, "N340", checkStartsDuringASlowSearch(t, replica.Version3), "addresses, and has served")
+	require.NoError(t, checkStartsDuringASlowSearch(t, replica.Version3))
 }
 
 func TestReleaseOfAnOwnedAddressWaitsForTheSearchAfterARestart(t *testing.T) {
