@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
@@ -34,6 +35,11 @@ func (m *Membership) EstimateQuorum(newest *epoch.Epoch) bool {
 	rounds := m.domains.getDomain(newest.Domain).scheduler
 	isFailing := rounds.pollCount >= stalledPollCount && m.environment.Now() < rounds.roundExpiry+stallRetention
 	return !isFailing && !m.health.IsDomainUnreachable(newest.Domain) && !m.freezer.isFrozen(newest) && newest.IsPollQuorum(unsuspected)
+}
+
+// IsStalled reports whether newest seems to have no quorum, or this process's first admission has timed out under it.
+func (m *Membership) IsStalled(newest *epoch.Epoch) bool {
+	return slices.Contains(m.identity.stalled, createHeader(newest)) || !m.EstimateQuorum(newest)
 }
 
 // ExplainMissingQuorum says why newest has no quorum, and the next step.

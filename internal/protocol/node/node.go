@@ -173,7 +173,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 		}
 		config.SyncLog(sequence, done)
 	}
-	host.FindJoiningDomain = n.Membership.FindJoiningDomain
+	host.FindJoiningDomain, host.IsStalled = n.Membership.FindJoiningDomain, n.Membership.IsStalled
 	host.StartBarrierSync = func() { n.awaitOutput(func(error) {}) } // The store reports its failure itself.
 	sender := transfer.NewSender(host)
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)

@@ -213,7 +213,7 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 		return nil
 	}
 	return t.sites.drawSource(nil, func(current inventory) int {
-		if current.computeMeanFree() <= 2*own.computeMeanFree() {
+		if current.computeMeanFree() <= 2*own.computeMeanFree() || t.sites.host.IsStalledSibling(current.Domain) {
 			return 0
 		}
 		return current.Spare[0] / linkCount
@@ -221,12 +221,16 @@ func (t *sourceTables) selectRicherSite(requested order, own inventory) *source 
 }
 
 // selectSite draws another site. Demand that is not urgent takes only spare addresses.
+// Only a last resort, which does not come here, tries a stalled sibling.
 func (t *sourceTables) selectSite(requested order, excluded []*source) (*source, int) {
 	class, own := 0, t.sumSite(0)
 	if requested.RequiredCount == 0 {
 		class = requested.MinClass
 	}
 	countUsable := func(current inventory) int {
+		if t.sites.host.IsStalledSibling(current.Domain) {
+			return 0
+		}
 		if requested.UrgentCount > 0 {
 			return max(current.Spare[0], min(current.AvailableCount, requested.UrgentCount*linkCount))
 		}

@@ -10,6 +10,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
+	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hold"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
@@ -54,6 +55,8 @@ type Host struct {
 	Allocator *allocator.Allocator
 	// FindJoiningDomain, if not nil, returns the domain whose admission a host with a partial replica awaits, or 0.
 	FindJoiningDomain func() hostid.Domain
+	// IsStalled, if not nil, reports whether the domain of newest seems to have no quorum.
+	IsStalled func(newest *epoch.Epoch) bool
 	// Pool selects the addresses of ViewSpace.
 	Pool string
 	// AwaitSync calls done on the event loop at the end of the running sync of the log, or else of a new one.
@@ -62,6 +65,16 @@ type Host struct {
 	StartBarrierSync func()
 	// ReleaseLeaks, if not nil, releases the holders of offsets whose containers are gone, and calls done on the event loop.
 	ReleaseLeaks func(offsets []block.Offset, done func())
+}
+
+// IsStalledSibling reports whether domain is another one of the host's site, and seems to have no quorum.
+// That is why a site has a second domain. The first still offers its addresses, but cannot export them.
+func (h *Host) IsStalledSibling(domain hostid.Domain) bool {
+	if h.IsStalled == nil {
+		return false
+	}
+	own, other := h.State.Epoch(h.Member.Self().Domain), h.State.Epoch(domain)
+	return own != nil && other != nil && other != own && other.Site == own.Site && h.IsStalled(other)
 }
 
 // ViewSpace returns the allocator's addresses of Pool.
