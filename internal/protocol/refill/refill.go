@@ -179,8 +179,11 @@ func (r *Refill) handleReplicaChange(change replica.Change) {
 	}
 }
 
-func (r *Refill) handleConnected(messaging.Peer) {
+func (r *Refill) handleConnected(peer messaging.Peer) {
 	r.Timeouts.RecordContact()
+	if r.HasWaitingRequests() {
+		r.markets[0].matchmaker.search.presumeOffer(peer.Node)
+	}
 	for _, current := range r.markets {
 		current.topology.matchmakerLinks.forgetFailures()
 		current.topology.parentLinks.forgetFailures()

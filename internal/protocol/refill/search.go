@@ -25,6 +25,8 @@ const (
 	auditInterval = 10 * time.Second
 	// sampledAnswerCount is the number of hosts that a first flood asks.
 	sampledAnswerCount = 64
+	// presumedOfferCount limits the first order to a host that has not answered a probe.
+	presumedOfferCount = 64
 )
 
 // search finds the donors that report to no reachable matchmaker: those on a small side of a cut, those
@@ -231,6 +233,21 @@ func (s *search) floodProbe(requested order) {
 func (s *search) recordProbe(probe order) {
 	if probe.SamplingPeriod > 0 && len(probe.Spans) == 0 && s.host.IsOwnDomain(probe.Recipient.ID.Domain) {
 		s.observedAt = s.host.Now()
+	}
+}
+
+// presumeOffer makes node a source without a probe if it is in another domain, and the host's only neighbor. The earlier floods
+// have reached no host, and after a distant handshake a waiting request has time for only one round trip. The result corrects the offer.
+func (s *search) presumeOffer(node hostid.Node) {
+	if neighbors := s.host.Network.Neighbors(); len(neighbors) != 1 || neighbors[0].Node != node {
+		return
+	}
+	for _, newest := range s.host.State.Epochs() {
+		if newest.FindActiveMember(node) != nil && !s.host.IsOwnDomain(newest.Domain) {
+			offer := inventory{Domain: newest.Domain, AvailableCount: presumedOfferCount}
+			s.sources.foreign.storeOffer(node, offer)
+			s.handleChange(offer)
+		}
 	}
 }
 

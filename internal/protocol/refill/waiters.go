@@ -85,14 +85,16 @@ func (t *Timeouts) RecordContact() { t.contactAt = t.host.Now() }
 // ComputeTimeout returns the loop time at which queued is refused. A host that
 // hears from its peers uses all of its time, because an early refusal could be needless.
 // So does a host with a link, for a claim, whose first answer is the grant itself, and in a large fleet,
-// where it probes few peers. So does a delayed host that has a peer or a scan to wait for.
+// where it probes few peers. So does a delayed host that has a peer or a scan to wait for, and one
+// that has just started, because a handshake with a distant site can outlast isolatedTimeout.
 func (t *Timeouts) ComputeTimeout(queued Waiter) time.Duration {
 	if queued.RefusalDueAt > 0 && t.isIsolated() {
 		return t.computeEarlyTimeout(queued)
 	}
 	isDelayed := t.delayedAt > queued.EnqueuedAt && (t.host.CountMembers() != 1 || t.host.Allocator.Quarantine.CountUnconfigured() > 0)
 	mayBeUnanswered := queued.IsClaim || t.host.CountMembers() > maxSmallHostCount
-	if t.contactAt > queued.EnqueuedAt || isDelayed || (mayBeUnanswered && len(t.host.Network.Neighbors()) > 0) {
+	isConnecting := queued.EnqueuedAt < t.startedAt+RequestTimeout && t.host.CountMembers() > 1
+	if t.contactAt > queued.EnqueuedAt || isDelayed || isConnecting || (mayBeUnanswered && len(t.host.Network.Neighbors()) > 0) {
 		return queued.Deadline - DeadlineMargin
 	}
 	return min(queued.Deadline-DeadlineMargin, queued.EnqueuedAt+isolatedTimeout)
