@@ -18,6 +18,9 @@ import (
 	"ringlet/internal/protocol/membership"
 )
 
+// slowRoundTimeout is how much longer than its declarations a command waits for a domain that has a quorum.
+const slowRoundTimeout = membership.DeclarationTimeout
+
 // reclaimRun is one call of Reclaim.
 type reclaimRun struct {
 	*Reclaimer
@@ -87,9 +90,42 @@ func (r *Reclaimer) Reclaim(targets []string, destroyed bool, done func([]HostRe
 			run.hasQuorum[polled.Domain] = r.member.HasReachedQuorum(polled, answered)
 		}
 		run.publishEvidence(liveness)
-		r.member.WaitUntil(membership.DeclarationTimeout, run.isSettled, func(bool) { done(run.createReports(), nil) })
+		r.member.WaitUntil(membership.DeclarationTimeout, run.isSettled, func(bool) {
+			run.awaitSlowRounds(func() { done(run.createReports(), nil) })
+		})
 	}
 	r.health.StartProbe(liveness)
+}
+
+// awaitSlowRounds follows the end of the declarations. If a domain has not recorded one, and still has
+// a quorum, it waits for slowRoundTimeout. It does not repeat the evidence, which may be outdated by then.
+func (r *reclaimRun) awaitSlowRounds(done func()) {
+	var pending []*epoch.Epoch
+	for _, member := range r.members {
+		id := member.ID
+		if newest := r.replica.Epoch(id.Domain); r.declaredUnder[id] != 0 && !r.isAlive[id] && !r.member.HasEnded(id) && !slices.Contains(pending, newest) {
+			pending = append(pending, newest)
+		}
+	}
+	if len(pending) == 0 {
+		done()
+		return
+	}
+	hasAllQuorums := func(answered paxos.NodeSet) bool {
+		return !slices.ContainsFunc(pending, func(polled *epoch.Epoch) bool { return !r.member.HasReachedQuorum(polled, answered) })
+	}
+	probe := &health.Probe{Targets: epoch.ListRecentVoters(pending...), IsCommand: true, Timeout: health.QuorumTimeout, IsSufficient: hasAllQuorums}
+	probe.Done = func(answered paxos.NodeSet) {
+		for _, polled := range pending {
+			r.hasQuorum[polled.Domain] = r.member.HasReachedQuorum(polled, answered)
+		}
+		if hasAllQuorums(answered) {
+			r.member.WaitUntil(slowRoundTimeout, r.isSettled, func(bool) { done() })
+		} else {
+			done()
+		}
+	}
+	r.health.StartProbe(probe)
 }
 
 func (r *reclaimRun) publishEvidence(liveness *health.Probe) {
@@ -144,6 +180,10 @@ func (r *reclaimRun) createReports() []HostReport {
 		case r.isAlive[member.ID]:
 			report.Missing = NeedsEvidence
 			report.Explanation = advice.CauseHostAlive.Explainf("the host is alive: it has just answered")
+		case r.declaredUnder[member.ID] != 0 && r.hasQuorum[newest.Domain]:
+			report.Missing = NeedsQuorum
+			report.Explanation = fmt.Sprintf("the voters of site %q answer, but no round recorded the evidence in time, though one in progress still may; "+
+				"look for a slow disk or link there, and repeat the command", newest.Site)
 		case r.declaredUnder[member.ID] != 0:
 			report.Missing = NeedsQuorum
 			report.Explanation = fmt.Sprintf("no round recorded the evidence within %s, though one in progress still may: %s",
