@@ -10,8 +10,10 @@
 
 Among 1,800 hosts the bucket allows 10 floods at once and 5 a second. A claim that finds it full is sent once through a matchmaker of the owner. Every host can compute those, each has a standing link to the owner, and all releases forward such a message. The host omits this if the owner's machine has accepted its connection, because slow owners would otherwise turn an overload into dials to the matchmakers.
 
-**Still open.** A claim that finds the bucket full until its deadline is refused if that matchmaker is cut off too, or if the cut link has not timed out yet. Without a limit, the retries for dead owners would load every host of the fleet, as the searches did in [K28](k28-lasting-overload.md).
+If the owner is in another site, the claim also goes once through the largest third site, by an open link if there is one. That covers a cut between two whole sites.
 
-**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay`, `TestClaimsReachSeveralOwnersThroughAThirdSite` and `TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood`. `TestClaimReachesItsOwnerThroughARelayAfterManyOthers`, `TestClaimReachesEveryOwnerAcrossOneCutLinkWithoutAFlood` and `TestClaimIsRelayedOnceAndNeverToASlowOwner` have a full bucket; that case has run only in the simulator. `TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers` is the expected failure.
+**Still open.** A claim that finds the bucket full until its deadline is refused if both relays are cut off too, or if the cut link has not timed out yet. Such a link equals one to a slow owner, whose claims must not become dials. Without a limit, the retries for dead owners would load every host of the fleet, as the searches did in [K28](k28-lasting-overload.md).
 
-**Cost.** Such a start takes 0.6 s. Claims can add a quarter to the fleet's floods, and one dial each while the bucket is full. A daemon of an earlier release charges them to its common bucket.
+**Test.** `TestClaimWithoutARouteReachesItsOwnerThroughARelay`, `TestClaimsReachSeveralOwnersThroughAThirdSite` and `TestFloodedClaimsAreBoundedAndPostponeNoOtherFlood`. `TestClaimReachesItsOwnerThroughARelayAfterManyOthers`, `TestClaimReachesEveryOwnerAcrossOneCutLinkWithoutAFlood` and `TestClaimIsRelayedOnceAndNeverToASlowOwner` have a full bucket; that case has run only in the simulator. `TestClaimReachesItsOwnerThroughAThirdSiteAfterManyOthers` was the expected failure, and `TestClaimReachesItsOwnerAcrossANewCutAfterManyOthers` now is.
+
+**Cost.** Such a start takes 0.6 s. Claims can add a quarter to the fleet's floods, and two dials each while the bucket is full. A daemon of an earlier release charges them to its common bucket.

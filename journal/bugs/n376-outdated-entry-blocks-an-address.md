@@ -1,13 +1,17 @@
-# N376: an outdated unowned entry blocks a static address (open)
+# N376: an outdated unowned entry blocks a static address (narrowed)
 
 **Found by.** A model that acted as a tester, on real daemons.
 
 **Symptom.** A host had another host's address during a round, and was then rolled back with the voters. The owner refused that address although nobody had it any more, until those hosts were upgraded again.
 
-**Cause.** Since the fix of [N327](n327-two-holders.md), an owner allocates no listed address. An earlier release's round copies the list unchanged. A split or a lost quorum also keeps the update from the owner.
+**Cause.** Since the fix of [N327](n327-two-holders.md), an owner allocates no listed address. Only a round could end an entry, so a split or a lost quorum kept the update from the owner.
 
-**Failed attempt.** An owner that ignored the lists of other domains served the request during the split. But an address that a container still had became free in `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` and `TestSuccessorInAnotherDomainKeepsTheAddressOfAnUnseenGrant`. A reachable holder could withdraw its entry without a round, but that needs a new message, and was not built.
+**Failed attempt.** An owner that ignored the lists of other domains served the request during the split. But an address that a container still had became free in `TestTakeoverInAnotherSiteProtectsEveryInheritedAddress` and `TestSuccessorInAnotherDomainKeepsTheAddressOfAnUnseenGrant`.
 
-**Why it stays.** The owner has the same inputs as if the holder still used the address. Ignoring the list below cluster version 4 would trade this refusal for a duplicate.
+**Fix.** A holder whose entry stays outdated floods the addresses that its next answer to a poll would omit. Hosts ignore those in that one epoch. The withdrawal expires after 90 s unless it is repeated, and a holder that has the address again corrects it within 5 s. A unicast to the owner would not do: the address moves to the requester, which applies the same entry.
 
-**Expected to fail.** `TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt`, which uses a split.
+**Tests.** `TestReachableHolderWithdrawsItsEntryWithoutAQuorum` fails without the fix. The model `unowned` has the withdrawal, and a duplicate without the rule `withdraw_only_unused`.
+
+**Cost.** One flood per such holder every 30 s, while its site has no quorum. Commit 6a547762 ignores it.
+
+**What remains, and why.** The holder is cut off from the owner, or down. The owner then has the same inputs as if the holder still used the address. `TestOwnerAllocatesAnAddressWhoseListedHolderHasReleasedIt` is the expected failure.

@@ -13,3 +13,5 @@
 **Tests.** `TestPausedMemberThatHasTakenThePreviousEndpointDelaysNoReboot`, `TestCloneWaitsForAPausedOriginalAtTheEndpointOfAnEarlierMember`, the mutation `earlier-member-ends-clone-probe`, and the tester's script.
 
 **Cost.** An original that takes its endpoint back from that member, and is paused before it answers a round, does not stop its clone. That is a case of [K7](k7-clone-of-cut-off-host.md).
+
+**Considered and rejected.** Asking a peer who has the endpoint now does not help in the expected failure: the daemon there is paused before it has opened a link, so no host has seen it. Trusting another site's row, or a peer's memory of a link, gives no order between that member and the original. `TestCloneWaitsForAPausedOriginalAtTheEndpointOfAnEarlierMember` is the case in which the original came later, and its clone must wait. Neither was built.

@@ -17,3 +17,13 @@
 **Still open.** The second fix also accepted an address that was only presumed to be shared after a restart, which caused [N424](n424-presumed-shared-virtual-ip.md). Without that, the restarted daemon cannot tell such a gateway from a virtual IP, and `recover` is refused. `TestRecoveryFinishesAfterARestartBesideAGatewayThatAContainerGot` replays seed 688072564 as an expected failure.
 
 **Narrowed.** No cluster runs below version 4 now ([minimum cluster version](../minimum-cluster-version.md)), and the seed passes. What remains is a container that has a gateway whose reservation has no mark (`TestSharedGatewayThatAContainerGotBelowVersion4DoesNotBlockRecover`).
+
+**Attempts on that remainder.** None separates it from N424, so it stays open.
+
+| Attempt | Result |
+|---|---|
+| The guard accepts an unmarked static reservation in an imported cluster. | Built. That `recover` succeeds, and `TestVirtualIPBlocksRecoverAfterARestartOfItsDaemon` fails: N424 returns. |
+| Reserve an address as shared when a second host has it on an interface. | Not built. In both tests one container holds the allocation and one interface has the address, so the rule fires in both or in neither. |
+| Mark old gateways in the migration. | Not built. Below version 4 a gateway's reservation and an operator's virtual IP are the same stored value, and clusters that commit 6a547762 has migrated no longer show a reservation's age. |
+
+Commit 4c224661 passed the test only through what its running process remembered, and was refused after a restart too. Every upgrade is such a restart. Only the operator knows which of the two an address is, so the refusal now mentions the shared reservation. That takes effect without the lost owner, and `recover` then finishes.

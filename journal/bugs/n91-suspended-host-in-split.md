@@ -10,6 +10,19 @@
 |---|---|
 | Drop the rules for donors and authors. | The model reaches a duplicate in 19,718 states. |
 | Treat a suspended host as eligible until it is fenced. | Built as a prototype. The suspended host donates in the split. But one stopped host then blocks every later reclaim of its site: `TestHostInRepairBlocksNoLaterReclaim` fails for a host that dies an hour later. A site of 600 nearly always has a host in repair, so P11 would never hold. Not landed. |
+| A donor flag that needs no quorum, and blocks only its donor's reclaim | See below. Not built. |
+
+### The donor flag in the model
+
+A copy of the configuration `grants` (two members, four rounds, two writes) had three changes. A suspended host may grant, and sets its flag when it does. A recipient adopts the grant of a flagged author that is not fenced. A round retires no host whose flag it knows while an unfenced member is silent.
+
+| How the coordinator learns of the flag | Result |
+|---|---|
+| By a message that can be late, as in a split | A violation, in 122,068 states |
+| At once | None, in 1,126,981 states. No network does that across a split. |
+| It presumes every flag. | None, in 1,439,521 states. Then any silent member blocks every reclaim, which breaks P46 and P48. |
+
+So the flag is safe only if it reaches the majority before the grant, which is a quorum write, or if it is set in advance, which weakens the promise.
 
 ## Why it cannot receive
 

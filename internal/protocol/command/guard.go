@@ -28,7 +28,8 @@ func (r *Runner) checkInterfaces(inspections []audit.Inspection, isAffected func
 		return r.checkScansComplete(inspections)
 	}
 	return r.refuseCommand(advice.CauseAddressConfigured, "nothing was changed, because a container could then get an address that an interface has: %s; "+
-		"first stop those containers or remove the addresses, and release any allocation that holds one", formatList("%s", configured))
+		"first stop those containers or remove the addresses, and release any allocation that holds one; "+
+		"a gateway that several hosts share needs a shared reservation instead", formatList("%s", configured))
 }
 
 // checkReservedAddresses refuses if a container of one of successors has a reserved address that isAffected selects. The lost
