@@ -126,6 +126,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Installing routes](routes.md)
 - [Keeping routes, forwarding and masquerading in the kernel](route-reconciler.md)
 - [Connecting containers across routers with VXLAN](vxlan.md)
+- [Keeping connections through a switch of modes](mode-switch.md)
 - [Checking that containers' packets pass](connectivity-check.md)
 - [The Helm chart and its agent](kubernetes.md)
 - [The source of a pod's pool](kubernetes-pool-policy.md)

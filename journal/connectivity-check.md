@@ -20,6 +20,8 @@ Up to four reachable hosts of each site, and at least one: 32 for 8 zones, and 3
 
 Each address gets a small packet and one of the full MTU, which may not be fragmented. That tells a closed path from a narrow one. A packet counts as lost after 15 attempts in 3 s.
 
+The host sends a small packet to the same addresses, because its traffic has another source and return path ([N552](bugs/n552-check-omits-host-traffic.md)).
+
 The three steps are fields of the existing audit poll. An older daemon answers without them, and is listed as too old.
 
 ## Cost

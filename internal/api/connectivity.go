@@ -25,13 +25,15 @@ type ConnectivityResult struct {
 	Unprobed []UncheckedHost `json:"unprobed_hosts"`
 }
 
-// ConnectivityLoss says that a container of From got no reply from one of To, at Address.
+// ConnectivityLoss says that a container of From, or that host itself, got no reply from one of To, at Address.
 type ConnectivityLoss struct {
 	From    Host       `json:"from"`
 	To      Host       `json:"to"`
 	Address netip.Addr `json:"address"`
 	// PacketBytes is the size of the lost packets if small ones have passed, and otherwise 0.
 	PacketBytes int `json:"packet_bytes,omitempty"`
+	// IsFromHost means that the container of From got a reply, but From itself did not.
+	IsFromHost bool `json:"from_host,omitempty"`
 }
 
 // HostRouteProblems is what one host's status says about its routes, in a check.

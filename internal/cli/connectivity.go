@@ -52,7 +52,9 @@ func printConnectivity(text *printer, result *api.ConnectivityResult) {
 		result.Failed,
 		func(loss api.ConnectivityLoss) {
 			cause := "all packets are lost"
-			if loss.PacketBytes != 0 {
+			if loss.IsFromHost {
+				cause = "the host's own packets are lost, but not its container's"
+			} else if loss.PacketBytes != 0 {
 				cause = fmt.Sprintf(
 					"packets of %d bytes are lost, so the containers' MTU is too large",
 					loss.PacketBytes,

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"net/netip"
+
 	"ringlet/internal/api"
 	"ringlet/internal/protocol/audit"
 	"ringlet/internal/protocol/request"
@@ -12,6 +14,10 @@ func (i *instance) connectDataPlane() {
 	prober := &i.routeWatch.prober
 	prober.Allocate = func(attributes api.Attributes) (api.Allocation, error) {
 		return i.allocateAddress(probe.AllocationID, api.AllocationRequest{Attributes: attributes}, nil)
+	}
+	prober.HasHostSource = func(destination netip.Addr) bool {
+		status := i.routeInstaller.GetStatus()
+		return (destination.Is4() && status.HasIPv4Source) || (destination.Is6() && status.HasIPv6Source)
 	}
 	prober.Release = func() error {
 		if allocations, err := i.requests.Lookup(request.SelectID(probe.AllocationID)); len(allocations) == 0 {

@@ -1,13 +1,15 @@
-# N552: the connectivity check misses a firewall that drops hosts' traffic (open)
+# N552: a firewall's reverse path rule dropped hosts' traffic, and the check missed it
 
 **Found by.** A model acting as a tester, on commit 6a547762.
 
-**Symptom.** With a strict reverse path rule in the firewall, a host does not reach a container behind the tunnel, and `check --connectivity` passes.
+**Symptom.** With a strict reverse path rule in the firewall, a host did not reach a container behind the tunnel, and `check --connectivity` passed.
 
-**Cause.** A host's packet arrives on `ringlet0`, but the unmarked route to its source uses the uplink. The check sends only from containers.
+**Cause.** A host's packet arrives on `ringlet0`, but the unmarked route to its source uses the uplink. On a shared link, a derived IPv6 source arrived on the uplink, and its route used the tunnel. The check sent only from containers.
 
-**Status.** Open; no fix was attempted. The check should also send from the host. That needs a new kind of loss in its report, and must omit IPv4 on hosts that advertise IPv6 addresses.
+**Fix.** A packet from a member's address gets the mark `0x40` when it leaves the tunnel, before any `raw` chain. A rule that includes the mark then finds the route of the reply. With `auto`, a neighbor's derived address is routed on the link, as its containers are. The check also sends a small packet from each host, and reports a loss that the container does not share.
 
-**Test.** `TestConnectivityCheckCoversTrafficFromHosts` is an expected failure.
+**Tests.** `TestConnectivityCheckCoversTrafficFromHosts`, and the row `StrictFirewall` of `TestNetworkMatrix`.
 
-**To avoid it.** Make the rule loose, or exempt `ringlet0`.
+**Cost.** One comparison of an interface's name for each arriving packet, and a set lookup for each from the tunnel. The check sends half as many packets again.
+
+**Remainder.** A rule that ignores the mark still drops the packets, which the check reports. With `own` or `all`, the check sends from a host only in the family of its advertised address, since nothing says that it has a routed address of the other.

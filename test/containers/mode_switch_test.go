@@ -1,49 +1,67 @@
 package containers
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/testing/knownbug"
 )
 
-// openEchoConnection connects client to an echo server in server, through address. The result sends one byte and reads the reply.
-func openEchoConnection(t *testing.T, client, server netnstest.Namespace, address string) (exchangeByte func(timeout time.Duration) error) {
+// echoConnection is an established TCP connection to an echo server.
+type echoConnection struct{ client, server net.Conn }
+
+// dialEchoServer connects client to a new echo server in server, through address.
+func dialEchoServer(t *testing.T, client, server netnstest.Namespace, address string, timeout time.Duration) (connection echoConnection, err error) {
 	var listener *net.TCPListener
-	var connection net.Conn
 	network := map[bool]string{true: "tcp4", false: "tcp6"}[netip.MustParseAddr(address).Is4()]
 	runInNamespace(t, server, func() (err error) {
 		listener, err = net.ListenTCP(network, nil)
 		return err
 	})
 	defer listener.Close()
+	require.NoError(t, listener.SetDeadline(time.Now().Add(timeout)))
 	destination := netip.AddrPortFrom(netip.MustParseAddr(address), listener.Addr().(*net.TCPAddr).AddrPort().Port())
-	runInNamespace(t, client, func() (err error) {
-		connection, err = net.DialTimeout(network, destination.String(), time.Minute)
-		return err
+	runInNamespace(t, client, func() error {
+		connection.client, err = net.DialTimeout(network, destination.String(), timeout)
+		return nil
 	})
-	accepted, err := listener.Accept()
+	if err == nil {
+		connection.server, err = listener.Accept()
+	}
+	if err != nil {
+		return connection, err
+	}
+	t.Cleanup(connection.closeSockets)
+	go func() { _, _ = io.Copy(connection.server, connection.server) }()
+	return connection, connection.exchangeByte(timeout)
+}
+
+func openEchoConnection(t *testing.T, client, server netnstest.Namespace, address string) echoConnection {
+	connection, err := dialEchoServer(t, client, server, address, time.Minute)
 	require.NoError(t, err)
-	t.Cleanup(func() { _, _ = connection.Close(), accepted.Close() })
-	go func() { _, _ = io.Copy(accepted, accepted) }()
-	exchangeByte = func(timeout time.Duration) error {
-		require.NoError(t, connection.SetDeadline(time.Now().Add(timeout)))
-		buffer := []byte{1}
-		if _, err := connection.Write(buffer); err != nil {
-			return err
-		}
-		_, err := connection.Read(buffer)
+	return connection
+}
+
+// exchangeByte sends one byte and reads the reply.
+func (c echoConnection) exchangeByte(timeout time.Duration) error {
+	buffer, deadlineErr := []byte{1}, c.client.SetDeadline(time.Now().Add(timeout))
+	if _, err := c.client.Write(buffer); err != nil {
 		return err
 	}
-	require.NoError(t, exchangeByte(time.Minute))
-	return exchangeByte
+	_, err := c.client.Read(buffer)
+	return errors.Join(deadlineErr, err)
 }
+
+func (c echoConnection) closeSockets() { _, _ = c.client.Close(), c.server.Close() }
 
 func TestSwitchToTheTunnelKeepsAMasqueradedConnection(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {
@@ -53,13 +71,36 @@ func TestSwitchToTheTunnelKeepsAMasqueradedConnection(t *testing.T) {
 		local.namespace.Run("sh", "-ec", `iptables -t nat -A PREROUTING -s $0 -j MARK --set-mark 0x4000; iptables -t nat -A PREROUTING -s $0 -j DNAT --to $1
 			iptables -t nat -A POSTROUTING -m mark --mark 0x4000 -j MASQUERADE`, clientAddress, neighbor.containerAddresses[0])
 		waitForExchange(t, client, neighbor.container, local.address)
-		exchangeByte := openEchoConnection(t, client, neighbor.container, local.address)
+		connection := openEchoConnection(t, client, neighbor.container, local.address)
+		var busyConnections []echoConnection
+		for range 4 {
+			busyConnections = append(busyConnections, openEchoConnection(t, client, neighbor.container, local.address))
+		}
+		// The masquerading of the host's own connection changes neither its address nor its port.
+		service := nodePortAddresses[1][0]
+		local.namespace.Run("sh", "-ec", `iptables -t nat -A OUTPUT -d $0 -j MARK --set-mark 0x4000
+			iptables -t nat -A OUTPUT -d $0 -j DNAT --to $1`, service, neighbor.containerAddresses[0])
+		unchanged := openEchoConnection(t, local.namespace, neighbor.container, service)
 		// For a NodePort, kube-proxy gives each new conntrack entry a random source port. This one always differs from the first.
 		local.namespace.Run("sh", "-ec", "iptables -t nat -I POSTROUTING -p tcp -m mark --mark 0x4000 -j MASQUERADE --to-ports 2000")
+		// The busy connections have packets in flight while the daemon replaces their flows.
+		var isSwitched atomic.Bool
+		var senders errgroup.Group
+		for _, busy := range busyConnections {
+			senders.Go(func() (err error) {
+				for isLast := false; err == nil && !isLast; err = busy.exchangeByte(time.Minute) {
+					isLast = isSwitched.Load()
+				}
+				return err
+			})
+		}
 		local.restartWithFlags("--install-routes", "vxlan")
+		isSwitched.Store(true)
+		require.NoError(t, senders.Wait())
 		require.Contains(t, local.describeRoute(neighbor.containerAddresses[0]), "dev ringlet0")
 		waitForExchange(t, client, neighbor.container, local.address)
-		knownbug.ExpectFailure(t, "N555", exchangeByte(time.Minute), "connection reset by peer")
+		require.NoError(t, connection.exchangeByte(time.Minute))
+		require.NoError(t, unchanged.exchangeByte(time.Minute))
 	})
 }
 
@@ -75,12 +116,24 @@ func TestRemovalOfTheTunnelKeepsAHostsIPv6Connection(t *testing.T) {
 		}
 		runCommand(t, "ip", "route", "add", address, "via", ipv6Racks[1]+"11")
 		waitForExchange(t, local.namespace, remote.container, address)
-		exchangeByte := openEchoConnection(t, local.namespace, remote.container, address)
+		connection := openEchoConnection(t, local.namespace, remote.container, address)
 		for _, flags := range [][]string{{"--install-routes", "own", "--accept-vxlan"}, {"--accept-vxlan=false"}} {
 			local.restartWithFlags(flags...)
 			remote.restartWithFlags(flags...)
 		}
 		require.Equal(t, ipv6Racks[0]+"11", waitForExchange(t, local.namespace, remote.container, address))
-		knownbug.ExpectFailure(t, "N556", exchangeByte(2*time.Second), "i/o timeout")
+		require.NoError(t, connection.exchangeByte(time.Minute))
+
+		t.Log("the retained tunnel is still guarded, and ends with the connection")
+		remote.namespace.Run("nft", "flush ruleset")
+		waitForSuccess(t, remote.namespace.Command("sh", "-c", "nft list set ip ringlet_vxlan members | grep "+local.address).Args...)
+		require.NoError(t, connection.exchangeByte(time.Minute))
+		connection.closeSockets()
+		for _, routed := range []*rackHost{local, remote} {
+			waitUntil(t, "the tunnel is gone", func() bool {
+				// A change of a default route causes the reload that the next audit would.
+				return !strings.Contains(routed.namespace.Run("sh", "-ec", "ip route add default dev lo table 100; ip route flush table 100; ip link"), "ringlet0")
+			})
+		}
 	})
 }

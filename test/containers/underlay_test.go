@@ -2,6 +2,7 @@ package containers
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/testing/knownbug"
 )
 
 // countPackets adds a counter of the arriving IPv4 packets that match. The result lists it.
@@ -62,6 +62,22 @@ func TestRoutedReplyKeepsItsSourceAndTimeToLive(t *testing.T) {
 		require.Equal(t, remote.containerAddresses[0], waitForExchange(t, remote.container, server, serverAddress))
 		assert.Contains(t, listCounter(), "packets 0 ")
 		require.Equal(t, serverAddress, waitForExchange(t, server, remote.container, remote.containerAddresses[0]))
+
+		t.Log("a reply keeps its source on each interface that gets a default route")
+		for index, route := range []string{"via 198.18.0.1 metric 200", "metric 300 nexthop via 192.0.2.1 nexthop via 198.18.1.1", "via 198.18.2.1 table 100"} {
+			name, network := fmt.Sprint("second", index), fmt.Sprintf("198.18.%d.", index)
+			gateway.namespace.Run("sh", "-ec", `ip link add $0 up type veth peer name $0 netns $1; ip address add ${2}2/24 dev $0
+				echo 2 >/proc/sys/net/ipv4/conf/$0/rp_filter`, name, server.Path, network)
+			server.Run("sh", "-ec", `ip link set $0 up; ip address add ${1}1/24 dev $0; ip route replace $2 via ${1}2 src $3
+				echo 2 >/proc/sys/net/ipv4/conf/all/rp_filter`, name, network, fleetBlock, serverAddress)
+			startTime := time.Now()
+			gateway.namespace.Run("sh", "-ec", "ip route add default "+route)
+			// The gateway cannot tell this datagram from a reply.
+			waitUntil(t, "a datagram through "+name+" keeps its source", func() bool {
+				return exchangeDatagram(t, server, remote.container, remote.containerAddresses[0]) == serverAddress
+			})
+			assert.Less(t, time.Since(startTime), 20*time.Second)
+		}
 
 		t.Log("a datagram from another network of the host takes the advertised address")
 		client := createMachine(t, "client", ipv4Racks[0]+"98")
@@ -136,11 +152,15 @@ func TestConnectivityCheckCoversTrafficFromHosts(t *testing.T) {
 		requireContainerTraffic(t, hosts)
 		local, remote := hosts[0], hosts[2]
 		remote.namespace.Run("nft", "add table ip strict { chain arrived { type filter hook prerouting priority mangle; fib saddr . mark . iif oif missing drop; }; }")
-		var violation error
-		if _, code := local.runCheck("--connectivity"); code == 0 && exchangeDatagram(t, local.namespace, remote.container, remote.containerAddresses[0]) == "" {
-			violation = errors.New("the check passes although a host does not reach a container")
-		}
-		knownbug.ExpectFailure(t, "N552", violation, "the check passes")
+		output, code := local.runCheck("--connectivity")
+		require.Zero(t, code, output)
+		waitForExchange(t, local.namespace, remote.container, remote.containerAddresses[0])
+
+		t.Log("a rule that ignores the packet mark drops the hosts' packets")
+		remote.namespace.Run("nft", "add rule ip strict arrived fib saddr . iif oif missing drop")
+		output, code = local.runCheck("--connectivity")
+		require.Equal(t, 1, code, output)
+		require.Regexp(t, `host11 \(site a\) to host13 \(site a\) +10\.\S+ +the host's own packets are lost`, output)
 	})
 }
 
@@ -163,12 +183,9 @@ func TestRoutedClientReceivesTheFINOfAnUntrackedConnection(t *testing.T) {
 		accepted, err := listener.Accept()
 		require.NoError(t, err)
 		runInNamespace(t, local.namespace, func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
-		require.NoError(t, errors.Join(accepted.Close(), listener.Close(), connection.SetDeadline(time.Now().Add(time.Second))))
-		var violation error
-		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-			violation = err
-		}
+		require.NoError(t, errors.Join(accepted.Close(), listener.Close(), connection.SetDeadline(time.Now().Add(waitTimeout))))
+		_, err = connection.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
 		require.NoError(t, connection.Close())
-		knownbug.ExpectFailure(t, "N615", violation, "i/o timeout")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -20,6 +21,10 @@ const (
 	masqueradeMarks = 0x2000 | 0x4000
 	// metaKeyOutputKind is NFT_META_OIFKIND, which requires Linux 5.1.
 	metaKeyOutputKind expr.MetaKey = 27
+	// routedClientSetName holds the machines that have opened a TCP connection to a container's own address.
+	// routedClientTimeout exceeds the five days after which conntrack forgets an idle connection.
+	routedClientSetName = "routed_clients"
+	routedClientTimeout = 30 * 24 * time.Hour
 )
 
 // Foreign holds the parts of the blocks that belong to other machines or to the host, and those that are not masqueraded.
@@ -77,11 +82,26 @@ func (f family) buildChains(blocks []netip.Prefix, unrouted, excluded, unmasquer
 		translate.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
 	}
 	translate.addRule(nil, masquerade)
+	chains = append(chains, f.buildRoutedClientChain(blocks))
 	chains = append(chains, f.buildInvalidChains(blocks, unrouted, excluded, unmasqueraded)...)
 	if len(blocks) == 1 {
 		return chains
 	}
 	return append(chains, keepSource, internal)
+}
+
+// buildRoutedClientChain records the source of each untranslated TCP connection from outside blocks to a container.
+func (f family) buildRoutedClientChain(blocks []netip.Prefix) *chain {
+	record := &chain{name: "record_routed_client", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource + 21)}
+	for _, block := range blocks {
+		record.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
+	}
+	isUntranslated := slices.Concat(matchProtocol(unix.IPPROTO_TCP), matchStatus(destinationNATStatus, false))
+	for _, block := range blocks {
+		record.addRule(slices.Concat(f.compareAddress(f.destinationOffset, expr.CmpOpEq, block), isUntranslated),
+			f.loadAddress(f.sourceOffset), &expr.Dynset{SrcRegKey: 1, SetName: routedClientSetName, Operation: unix.NFT_DYNSET_OP_UPDATE})
+	}
+	return record
 }
 
 // buildInvalidChains drops a packet that would be masqueraded, but that NAT skips because it belongs to no connection.
@@ -90,7 +110,8 @@ func (f family) buildInvalidChains(blocks []netip.Prefix, unrouted, excluded, un
 	for _, set := range []addressSet{unrouted, excluded, unmasqueraded} {
 		f.addSetRule(source, f.sourceOffset, set, returnVerdict)
 	}
-	// A member has a route to the container, so the packet can belong to its untranslated connection.
+	// A member or a routed client has a route to the container, so the packet can belong to its untranslated connection.
+	destination.addRule([]expr.Any{f.loadAddress(f.destinationOffset), &expr.Lookup{SourceRegister: 1, SetName: routedClientSetName}}, returnVerdict)
 	destination.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, rtnetlink.TunnelName), returnVerdict)
 	loadMark := &expr.Meta{Key: expr.MetaKeyMARK, Register: 1}
 	destination.addRule(compareMasked(loadMark, encodeWord(rtnetlink.HostRouteMark), expr.CmpOpNeq, encodeWord(0)), returnVerdict)
@@ -98,7 +119,7 @@ func (f family) buildInvalidChains(blocks []netip.Prefix, unrouted, excluded, un
 	for _, block := range blocks {
 		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), newGoto(destination))
 	}
-	for _, prefix := range slices.Concat(blocks, f.multicast) {
+	for _, prefix := range slices.Concat(blocks, f.multicast, f.selectPrefixes([]netip.Prefix{netip.MustParsePrefix(rtnetlink.HostAddressPrefix)})) {
 		destination.addRule(f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), returnVerdict)
 	}
 	destination.addRule(nil, dropVerdict)
@@ -142,7 +163,8 @@ func (f Firewall) installMasquerade(blocks []netip.Prefix, foreign Foreign, hasO
 			unrouted, excluded := ipFamily.newAddressSet("unrouted", foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
 			unmasqueraded := ipFamily.newAddressSet("unmasqueraded", foreign.Unmasqueraded)
 			chains := ipFamily.buildChains(selected, unrouted, excluded, unmasqueraded, hasOutputKind)
-			if err := f.ensureTable(table, chains, unrouted, excluded, unmasqueraded); err != nil {
+			routedClients := addressSet{name: routedClientSetName, isHashed: true, timeout: routedClientTimeout}
+			if err := f.ensureTable(table, chains, unrouted, excluded, unmasqueraded, routedClients); err != nil {
 				return err
 			}
 		} else {

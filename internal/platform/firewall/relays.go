@@ -16,10 +16,9 @@ const (
 	// The first relay sets the TTL to firstRelayTimeToLive, which numbers the later ones. The third is the last.
 	firstRelayTimeToLive, thirdRelayTimeToLive = 4, 2
 	// relayedSetName holds the sources and destinations for which this host was the first relay, for relayedTimeout.
-	// While it has maxRelayedCount elements, the first relay of another pair can also be its third.
-	relayedSetName  = "relayed"
-	relayedTimeout  = time.Second
-	maxRelayedCount = 65535
+	// While it has maxDynamicElementCount elements, the first relay of another pair can also be its third.
+	relayedSetName = "relayed"
+	relayedTimeout = time.Second
 	// ipv4ChecksumOffset is the offset of the checksum in the IPv4 header.
 	ipv4ChecksumOffset = 10
 )

@@ -14,13 +14,17 @@ import (
 // maxElementBatchSize keeps a list of set elements within the 64 KiB of a netlink attribute.
 const maxElementBatchSize = 1024
 
+// maxDynamicElementCount limits a set to which rules add elements.
+const maxDynamicElementCount = 65535
+
 // addressSet is a named set of address ranges.
 type addressSet struct {
 	name string
 	// isHashed means that each element is one address, and that the set is installed even if it is empty.
 	isHashed bool
-	// pairTimeout, unless 0, means that rules add pairs of addresses, which expire after that time.
-	pairTimeout time.Duration
+	// timeout, unless 0, means that rules add addresses, or pairs of them if holdsPairs, which expire after that time.
+	timeout    time.Duration
+	holdsPairs bool
 	// elements holds the first address of each range and the one after it, in ascending order.
 	elements []nftables.SetElement
 	// commonPrefixLength counts the leading bits that all addresses share.
@@ -56,7 +60,7 @@ func (f family) addSetRule(target *chain, headerOffset uint32, set addressSet, a
 }
 
 func (f Firewall) hasSet(table *nftables.Table, expected addressSet) bool {
-	if expected.pairTimeout != 0 {
+	if expected.timeout != 0 {
 		return true // The kernel keeps a set to which a rule refers.
 	}
 	elements, _ := f.connection.GetSetElements(&nftables.Set{Table: table, Name: expected.name}) // An empty set is not installed.
@@ -69,9 +73,11 @@ func (f Firewall) addSet(table *nftables.Table, expected addressSet) (err error)
 	if table.Family == nftables.TableFamilyIPv6 {
 		set.KeyType = nftables.TypeIP6Addr
 	}
-	if expected.pairTimeout != 0 {
-		set.KeyType, set.Size = nftables.MustConcatSetType(set.KeyType, set.KeyType), maxRelayedCount
-		set.Dynamic, set.HasTimeout, set.Timeout = true, true, expected.pairTimeout
+	if expected.holdsPairs {
+		set.KeyType = nftables.MustConcatSetType(set.KeyType, set.KeyType)
+	}
+	if expected.timeout != 0 {
+		set.Dynamic, set.HasTimeout, set.Timeout, set.Size = true, true, expected.timeout, maxDynamicElementCount
 	}
 	if len(expected.elements) > 0 || expected.isHashed {
 		err = f.connection.AddSet(set, nil)

@@ -35,6 +35,8 @@ type Tunnel struct {
 	// RoutesDirectly means that a route to a peer can have a gateway: a member's address, or one of NextHopPrefix.
 	RoutesDirectly bool
 	NextHopPrefix  netip.Prefix
+	// IsSwitching means that routes are moving into the tunnel, and that their flows are being replaced.
+	IsSwitching bool
 }
 
 func (f family) newTunnelTable() *nftables.Table {
@@ -45,7 +47,7 @@ func (f family) newTunnelTable() *nftables.Table {
 func (f Firewall) SetTunnel(tunnel Tunnel, members []netip.Addr) error {
 	for _, ipFamily := range families {
 		set := addressSet{name: memberSetName, isHashed: true, elements: ipFamily.encodeAddresses(members)}
-		relayed := addressSet{name: relayedSetName, isHashed: true, pairTimeout: relayedTimeout}
+		relayed := addressSet{name: relayedSetName, isHashed: true, timeout: relayedTimeout, holdsPairs: true}
 		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set, relayed); err != nil {
 			return err
 		}
@@ -113,12 +115,38 @@ func (f family) encodeAddresses(addresses []netip.Addr) (elements []nftables.Set
 func (f family) buildTunnelChains(tunnel Tunnel) []*chain {
 	// Each flow in the tunnel has its own source port, so tracking the outer packets would double the host's flows.
 	isEncapsulated := slices.Concat(matchUDPPort(tunnel.Port), matchVXLANHeader(tunnel.NetworkIdentifier))
-	received := newFilterChain("untrack_received", nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
+	received := newFilterChain("untrack_received", nftables.ChainHookPrerouting, nftables.ChainPriorityRef(*nftables.ChainPriorityRaw-1))
+	// With the mark, another firewall's reverse path rule finds the route that the container's reply takes.
+	isFromTunnel := compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName)
+	received.addRule(slices.Concat(isFromTunnel, f.matchMember(true)), setMarkBits(tunnel.HostRouteMark)...)
 	received.addRule(slices.Concat(isEncapsulated, f.matchMember(true)), &expr.Notrack{})
 	sent := newFilterChain("untrack_sent", nftables.ChainHookOutput, nftables.ChainPriorityRaw)
 	sent.addRule(isEncapsulated, &expr.Notrack{})
 	return slices.Concat(f.buildAdmissionChains(tunnel), f.buildRelayChains(tunnel),
 		[]*chain{received, sent, f.buildSourceChain(tunnel)})
+}
+
+// addSwitchRule drops a TCP segment that arrives while its flow is being replaced, so that its sender repeats it.
+// It would otherwise get another translation, or be answered with a reset.
+func addSwitchRule(target *chain, tunnel Tunnel) {
+	if tunnel.IsSwitching {
+		loadState, states := &expr.Ct{Key: expr.CtKeySTATE, Register: 1}, encodeWord(expr.CtStateBitNEW|expr.CtStateBitINVALID)
+		target.addRule(slices.Concat(matchSegmentWithoutSYN(), compareMasked(loadState, states, expr.CmpOpNeq, encodeWord(0))), dropVerdict)
+	}
+}
+
+func matchSegmentWithoutSYN() []expr.Any {
+	const tcpFlagsOffset, synFlag = 13, 2
+	loadFlags := &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: tcpFlagsOffset, Len: 1}
+	return slices.Concat(matchProtocol(unix.IPPROTO_TCP), compareMasked(loadFlags, []byte{synFlag}, expr.CmpOpEq, []byte{0}))
+}
+
+func setMarkBits(bits uint32) []expr.Any {
+	return []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: wordBytes, Mask: encodeWord(^bits), Xor: encodeWord(bits)},
+		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true},
+	}
 }
 
 // buildAdmissionChains sees each arriving packet after its destination NAT and before its source NAT. So a
@@ -160,6 +188,7 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	port.addRule(isForHost, dropVerdict)
 
 	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
+	addSwitchRule(admission, tunnel)
 	admission.addRule(matchUDPPort(tunnel.Port), newGoto(port))
 	targets := append(f.addReturnRules(admission, tunnel), sender, port, f.addHostRouteRules(admission, tunnel))
 	if f.tableFamily != nftables.TableFamilyIPv4 || len(tunnel.RelaxedInterfaces) == 0 {
@@ -190,12 +219,7 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 	matchDirection := func(direction byte) []expr.Any {
 		return []expr.Any{&expr.Ct{Key: expr.CtKeyDIRECTION, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{direction}}}
 	}
-	mark := tunnel.HostRouteMark
-	setMark := []expr.Any{
-		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
-		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: wordBytes, Mask: encodeWord(^mark), Xor: encodeWord(mark)},
-		&expr.Meta{Key: expr.MetaKeyMARK, Register: 1, SourceRegister: true},
-	}
+	setMark := setMarkBits(tunnel.HostRouteMark)
 	hostRoute, isPublished := &chain{name: "select_host_route"}, matchStatus(destinationNATStatus, true)
 	hostRoute.addRule(slices.Concat(matchDirection(replyDirection), isPublished), returnVerdict)
 	if tunnel.Masquerades {
@@ -219,6 +243,7 @@ func (f family) addHostRouteRules(prerouting *chain, tunnel Tunnel) *chain {
 // other programs' masquerading, which would choose an arbitrary address, because the interface has no global one.
 func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	source := &chain{name: "select_source", priority: nftables.ChainPriorityRef(*nftables.ChainPriorityNATSource - 2)}
+	addSwitchRule(source, tunnel) // The host's own segments do not pass prerouting.
 	index := slices.IndexFunc(tunnel.HostAddresses, f.hasAddress)
 	if index < 0 {
 		return source
@@ -258,15 +283,18 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 			}
 		}
 	}
+	isMasqueraded := compareMasked(&expr.Meta{Key: expr.MetaKeyMARK, Register: 1}, encodeWord(masqueradeMarks), expr.CmpOpNeq, encodeWord(0))
+	if tunnel.IsSwitching {
+		// Masquerading would bind a flow that starts now to the uplink that its route is about to leave.
+		for _, block := range f.selectPrefixes(tunnel.Blocks) {
+			for _, name := range tunnel.Uplinks {
+				isToUplink := compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, name)
+				source.addRule(slices.Concat(isToUplink, isMasqueraded, f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)), takeHostAddress...)
+			}
+		}
+	}
 	source.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
-	source.addRule(
-		compareMasked(
-			&expr.Meta{Key: expr.MetaKeyMARK, Register: 1},
-			encodeWord(masqueradeMarks),
-			expr.CmpOpNeq,
-			encodeWord(0),
-		),
-		takeHostAddress...)
+	source.addRule(isMasqueraded, takeHostAddress...)
 	source.addRule(f.matchMember(true), returnVerdict)
 	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
 	source.addRule(isFromHost, takeHostAddress...)
@@ -276,16 +304,13 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	// The network can route an unmasqueraded container's replies through this host, which has not seen the request.
 	// Conntrack takes such a UDP datagram, or a TCP segment without SYN, for the start of a connection.
 	// A packet from another interface, such as a local bridge, starts one: peers may have no route to its source.
-	const tcpFlagsOffset, synFlag = 13, 2
-	loadFlags := &expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: tcpFlagsOffset, Len: 1}
-	lacksSYN := slices.Concat(matchProtocol(unix.IPPROTO_TCP), compareMasked(loadFlags, []byte{synFlag}, expr.CmpOpEq, []byte{0}))
 	externalInterfaces := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tunnel.Uplinks, tunnel.DefaultInterfaces))))
 	for _, prefix := range f.selectPrefixes(tunnel.listUnmasqueradedPrefixes()) {
 		for _, name := range externalInterfaces {
 			isRouted := slices.Concat(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name),
 				f.compareAddress(f.destinationOffset, expr.CmpOpEq, prefix), matchStatus(destinationNATStatus, false))
 			source.addRule(slices.Concat(isRouted, matchProtocol(unix.IPPROTO_UDP)), returnVerdict)
-			source.addRule(slices.Concat(isRouted, lacksSYN), returnVerdict)
+			source.addRule(slices.Concat(isRouted, matchSegmentWithoutSYN()), returnVerdict)
 		}
 	}
 	source.addRule(takeHostAddress)

@@ -71,7 +71,7 @@ func buildRouteFilter(routeProtocol uint8, includesContainers bool, blocks []net
 }
 
 // buildTunnelFilter decides every message about a routing rule or a nexthop object. Unless tunnel is zero, it accepts their
-// deletions, each change of the tunnel's interfaces, and each change of a reverse path filter. It passes other messages on.
+// deletions, and each change of the tunnel's interfaces, a reverse path filter or a default route. It passes other messages on.
 func buildTunnelFilter(routeProtocol uint8, tunnel Tunnel) (filter []bpf.Instruction) {
 	if tunnel != (Tunnel{}) {
 		// IFLA_IFNAME is the first attribute.
@@ -83,6 +83,9 @@ func buildTunnelFilter(routeProtocol uint8, tunnel Tunnel) (filter []bpf.Instruc
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELRULE), acceptOnly(loadField(tableOffset), uint32(tunnel.Table))...),
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_DELNEXTHOP), acceptOnly(loadField(nextHopProtocolOffset), uint32(routeProtocol))...),
 			runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWNETCONF), runIfEqual(loadNetconfKind, encodeKind(reversePathAttribute), acceptMessage)...))
+		for _, kind := range []uint16{unix.RTM_NEWROUTE, unix.RTM_DELROUTE} {
+			filter = append(filter, runIfEqual(loadMessageKind, encodeKind(kind), runIfEqual(loadField(lengthOffset), 0, acceptMessage)...)...)
+		}
 		loadFirstWord := bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + addressOffset, Size: 4}
 		for _, word := range tunnel.AddressWords {
 			acceptAddress := runIfEqual(loadFirstWord, binary.BigEndian.Uint32(word[:]), acceptMessage)

@@ -49,6 +49,8 @@ type Changes struct {
 	HasLostNextHop bool
 	// HasTunnelChanged means that an interface of WatchTunnel has changed, or that one of its rules or addresses was deleted.
 	HasTunnelChanged bool
+	// HasDefaultRouteChanged means that a default route was added or deleted, after WatchTunnel.
+	HasDefaultRouteChanged bool
 	// DeletedNextHopIDs holds the deleted nexthop objects of the watched protocol. The kernel deletes their IPv4 routes without a message.
 	DeletedNextHopIDs []uint32
 	// HasLostProxyARP means that proxy ARP may have been disabled on an interface.
@@ -219,6 +221,8 @@ func (w *Watcher) recordRoute(message netlink.Message) {
 	attributes := rtnetlink.Attributes(message.Data[unix.SizeofRtMsg:])
 	destination := netip.PrefixFrom(attributes.FindAddress(unix.RTA_DST), int(message.Data[lengthOffset]))
 	switch isAdded := message.Header.Type == unix.RTM_NEWROUTE; {
+	case message.Data[lengthOffset] == 0:
+		w.changes.HasDefaultRouteChanged = true
 	case message.Data[protocolOffset] == w.routeProtocol:
 		appendLimited(w, &w.changes.DeletedRoutes, destination)
 	case destination.IsSingleIP():

@@ -78,6 +78,8 @@ type kernelRoute struct {
 	Route
 	table, metric       int
 	protocol, routeType uint8
+	// defaultDeviceIndexes holds the interface of each next hop of a default route.
+	defaultDeviceIndexes []int
 }
 
 // parseRoute returns an invalid Prefix for a default route.
@@ -93,6 +95,13 @@ func parseRoute(payload []byte) kernelRoute {
 	// The kernel attaches an IPv6 blackhole to the loopback interface.
 	if route.routeType != unix.RTN_BLACKHOLE {
 		route.DeviceIndex = int(attributes.FindUint32(unix.RTA_OIF))
+	}
+	if length := payload[1]; length == 0 && route.routeType == unix.RTN_UNICAST {
+		route.defaultDeviceIndexes = []int{route.DeviceIndex}
+		// A struct rtnexthop begins like an attribute, and its interface follows.
+		for nextHop := range attributes.Find(unix.RTA_MULTIPATH).Values() {
+			route.defaultDeviceIndexes = append(route.defaultDeviceIndexes, int(nextHop.GetUint32(0)))
+		}
 	}
 	return route
 }

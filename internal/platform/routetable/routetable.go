@@ -88,6 +88,8 @@ type Table struct {
 	installed, hostRoutes *routeSet
 	nextHops              nextHopObjects
 	networks              []network
+	// defaultDeviceIndexes holds the interfaces of the default routes of all tables.
+	defaultDeviceIndexes []int
 }
 
 // Open returns a table that knows no route until Reload.
@@ -148,7 +150,9 @@ func (t *Table) Reload() error {
 		return fmt.Errorf("list the kernel's nexthop objects: %w", err)
 	}
 	var networks []network
+	t.defaultDeviceIndexes = nil
 	err = t.visitRoutes(func(route kernelRoute) {
+		t.defaultDeviceIndexes = append(t.defaultDeviceIndexes, route.defaultDeviceIndexes...)
 		if route.NextHopID != 0 && route.protocol == Protocol {
 			route.Gateway, route.DeviceIndex = encapsulations[route.NextHopID].destination, encapsulations[route.NextHopID].deviceIndex
 		}

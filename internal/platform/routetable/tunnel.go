@@ -44,14 +44,14 @@ var (
 	tunnelMAC = net.HardwareAddr{0x02, 0x52, 0, 0, 0, 1}
 	// tunnelAddress is never a source. On an interface without an address, a loose reverse path filter is strict.
 	tunnelAddress = netip.MustParseAddr("169.254.82.1")
-	// hostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
+	// HostAddressPrefix, followed by a host's IPv4 endpoint, is the source of the host's own IPv6 packets in the
 	// tunnel.
-	hostAddressPrefix = netip.MustParsePrefix("fd52:696e:676c:6574::/96")
+	HostAddressPrefix = netip.MustParsePrefix(rtnetlink.HostAddressPrefix)
 )
 
 // ListTunnelAddressWords returns the first 32 bits of each address that TunnelName can have.
 func ListTunnelAddressWords() [2][4]byte {
-	return [2][4]byte{tunnelAddress.As4(), [4]byte(hostAddressPrefix.Addr().AsSlice())}
+	return [2][4]byte{tunnelAddress.As4(), [4]byte(HostAddressPrefix.Addr().AsSlice())}
 }
 
 // DeriveHostAddress returns the IPv6 address that the host at endpoint has in the tunnel.
@@ -59,7 +59,7 @@ func DeriveHostAddress(endpoint netip.Addr) netip.Addr {
 	if !endpoint.Is4() {
 		return endpoint
 	}
-	return embedAddress(hostAddressPrefix, endpoint)
+	return embedAddress(HostAddressPrefix, endpoint)
 }
 
 // ComputeTunnelMTU returns the size of the largest packet that a link with uplinkMTU carries from endpoint in VXLAN.
@@ -112,6 +112,15 @@ func (t *Table) EnsureTunnel(tunnel Tunnel) (deviceIndex int, _ error) {
 func (t *Table) HasTunnel() bool {
 	_, err := t.handle.LinkByName(TunnelName)
 	return err == nil
+}
+
+// GetTunnelPort returns the UDP port of the installed tunnel, or 0 if there is none.
+func (t *Table) GetTunnelPort() uint16 {
+	link, _ := t.handle.LinkByName(vxlanName)
+	if vxlan, isVXLAN := link.(*netlink.Vxlan); isVXLAN {
+		return uint16(vxlan.Port)
+	}
+	return 0
 }
 
 func newLinkAttributes(name string, mtu int) netlink.LinkAttrs {
@@ -200,12 +209,12 @@ func (t *Table) SetSourceRules(sources []netip.Prefix) error {
 		return fmt.Errorf("list the routing rules: %w", err)
 	}
 	if slices.ContainsFunc(sources, func(source netip.Prefix) bool { return source.Addr().Is6() }) {
-		sources = append(slices.Clone(sources), hostAddressPrefix)
+		sources = append(slices.Clone(sources), HostAddressPrefix)
 	}
 	newRule := func(prefix netip.Prefix) *netlink.Rule {
 		rule := netlink.NewRule()
 		rule.Table, rule.Priority, rule.Protocol = HostTable, sourceRulePriority, sourceRuleProtocol
-		if prefix == hostAddressPrefix {
+		if prefix == HostAddressPrefix {
 			rule.Dst = netipx.PrefixIPNet(prefix)
 		} else {
 			rule.Src, rule.Mark, rule.Mask = netipx.PrefixIPNet(prefix), HostRouteMark, new(uint32(HostRouteMark))

@@ -50,6 +50,24 @@ func (t *Table) FindIngressInterface(address netip.Addr) string {
 	return ""
 }
 
+// ListDefaultInterfaces returns the sorted names of the interfaces that have a default route in any table, as of
+// the last Reload, or that lead to one of probes, as a VPN's two halves of a default route do.
+func (t *Table) ListDefaultInterfaces(probes []netip.Addr) (names []string) {
+	for _, uplink := range t.ListUplinks(probes) {
+		names = append(names, uplink.Name)
+	}
+	for _, index := range t.defaultDeviceIndexes {
+		if index == 0 {
+			continue
+		}
+		if link, err := t.DescribeLink(index); err == nil {
+			names = append(names, link.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // FindActiveBridge returns the bridge whose network contains prefix, as of the last Reload, if one of its ports is up.
 func (t *Table) FindActiveBridge(prefix netip.Prefix) (_ Interface, found bool) {
 	if index := t.FindConnectedDevice(prefix); index != 0 {

@@ -23,6 +23,9 @@ const TunnelName = "ringlet0"
 // kube-proxy, portmap, Calico and Cilium use others.
 const HostRouteMark = 0x40
 
+// HostAddressPrefix holds the IPv6 addresses that derive from members' IPv4 addresses.
+const HostAddressPrefix = "fd52:696e:676c:6574::/96"
+
 // ErrInterrupted means that the dumped objects changed during the dump.
 var ErrInterrupted = errors.New("the kernel's state changed during the dump")
 

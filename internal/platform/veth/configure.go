@@ -121,10 +121,15 @@ func (p *Pair) configureContainerEnd(addresses []netip.Addr, routes []Route) err
 				return err
 			}
 		}
-		if len(takenPriorities) > 0 || !slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
-			if err := p.addSourceRule(index, address, sourceTableBase+index, netip.PrefixFrom(address, 0)); err != nil {
-				return err
+		destinations := []netip.Prefix{netip.PrefixFrom(address, 0)}
+		if slices.ContainsFunc(routes, func(route Route) bool { return route.isDefaultFor(address) }) {
+			if len(takenPriorities) == 0 {
+				continue
 			}
+			destinations = p.listDivertedDestinations(address, otherRoutes)
+		}
+		if err := p.addSourceRule(index, address, sourceTableBase+index, destinations...); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -82,6 +82,30 @@ func (p *Pair) findTakenDestinations(routes []mainRoute) map[netip.Prefix]uint32
 	return priorities
 }
 
+// listDivertedDestinations returns the destinations for which otherRoutes would take the replies of a pair that has the
+// default route. It omits the networks behind a bridge or a VPN of the container, which the pair does not reach.
+func (p *Pair) listDivertedDestinations(address netip.Addr, otherRoutes []mainRoute) (destinations []netip.Prefix) {
+	// The kernel gives an IPv6 route without a metric that of IP6_RT_PRIO_USER.
+	var ownPriority uint32
+	if address.Is6() {
+		ownPriority = 1024
+	}
+	isInnerByIndex := map[uint32]bool{}
+	for destination, route := range selectPreferredRoutes(otherRoutes) {
+		if destination.Addr().Is4() != address.Is4() || (destination.Bits() == 0 && route.priority > ownPriority) {
+			continue
+		}
+		if _, isKnown := isInnerByIndex[route.deviceIndex]; !isKnown {
+			device, _ := getLink(p.Namespace.Socket, route.deviceIndex, "") // A multipath route has no interface.
+			isInnerByIndex[route.deviceIndex] = slices.Contains([]string{"bridge", "tun", "wireguard"}, device.kind)
+		}
+		if !isInnerByIndex[route.deviceIndex] {
+			destinations = append(destinations, destination)
+		}
+	}
+	return destinations
+}
+
 // addReplyRule keeps the packets from the pair that has the default route, and thus no source rule, on
 // that pair. They would otherwise follow the routes of the interface index, and fail a reverse path filter.
 // The rule's table has only the destinations of routes, so the main table still selects every other path.

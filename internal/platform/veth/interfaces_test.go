@@ -57,6 +57,22 @@ func TestFirstInterfaceRepliesToAnInnerNetwork(t *testing.T) {
 	require.NoError(t, f.checkRoute("172.17.0.2 from 10.1.0.9", "docker0"))
 }
 
+// N639: a reload adds the only pair again, after the container has created its inner networks.
+func TestInterfaceWithTheDefaultRouteRepliesToAnEarlierInnerNetwork(t *testing.T) {
+	f := newFixture(t)
+	for _, command := range []string{
+		"ip link add docker0 up type bridge", "ip address add 172.17.0.1/16 dev docker0",
+		"ip tuntap add vpn0 mode tun", "ip link set vpn0 up", "ip route add 100.64.0.0/10 dev vpn0",
+		"ip link add net1 up type veth peer name outer", "ip address add 192.168.0.2/24 dev net1",
+	} {
+		f.runInContainer(command)
+	}
+	f.attachInterface("eth0", 1)
+	require.NoError(t, f.checkRoute("172.17.0.2 from 10.1.0.9", "docker0"))
+	require.NoError(t, f.checkRoute("100.64.0.2 from 10.1.0.9", "vpn0"))
+	require.NoError(t, f.checkRoute("192.168.0.3 from 10.1.0.9", "eth0"))
+}
+
 func TestLaterInterfaceLeavesAnInheritedDefaultRoute(t *testing.T) {
 	f := newFixture(t)
 	first := f.attachInterface("eth0", 1)

@@ -44,7 +44,7 @@ func (m MAC) String() string {
 type link struct {
 	index, peerIndex, mtu      uint32
 	mac                        MAC
-	name, alias                string
+	name, alias, kind          string
 	isUp, isVeth, usesARP      bool
 	isBridgePort               bool
 	forwardsIPv4, forwardsIPv6 bool
@@ -74,6 +74,7 @@ func parseLink(reply rtnetlink.Attributes) link {
 		index: reply.GetUint32(1), peerIndex: attributes.FindUint32(unix.IFLA_LINK), mtu: attributes.FindUint32(unix.IFLA_MTU),
 		name:         unix.ByteSliceToString(attributes.Find(unix.IFLA_IFNAME)),
 		alias:        unix.ByteSliceToString(attributes.Find(unix.IFLA_IFALIAS)),
+		kind:         unix.ByteSliceToString(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND)),
 		isUp:         reply.GetUint32(2)&unix.IFF_UP != 0,
 		usesARP:      reply.GetUint32(2)&unix.IFF_NOARP == 0,
 		isVeth:       bytes.Equal(attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_KIND), []byte("veth\x00")),

@@ -73,6 +73,7 @@ type ProbeLoss struct {
 	Node        hostid.Node `cbor:"1,keyasint"`
 	Address     netip.Addr  `cbor:"2,keyasint"`
 	PacketBytes int         `cbor:"3,keyasint,omitempty"`
+	IsFromHost  bool        `cbor:"4,keyasint,omitempty"`
 }
 
 // selectTargets returns the containers to which the one at index sends: all others, or else the next few, which
@@ -233,6 +234,7 @@ func (c *connectivityCheck) recordLosses(from hostid.Node, answer *ProbeReport) 
 				To:          c.sample[loss.Node],
 				Address:     loss.Address,
 				PacketBytes: loss.PacketBytes,
+				IsFromHost:  loss.IsFromHost,
 			},
 		)
 	}

@@ -70,6 +70,8 @@ type Query struct {
 	IsComplete bool
 	// ChangedEndpoints adds the hosts with those endpoints, which resolve to new addresses.
 	ChangedEndpoints map[string]bool
+	// RetainsTunnel asks for the members although the Config has no tunnel.
+	RetainsTunnel bool
 }
 
 // Ownership is the input of one update.

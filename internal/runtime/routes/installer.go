@@ -40,13 +40,14 @@ type installer struct {
 	unrouted        unroutedPeers
 	// hasUnreachablePeer means that a peer's endpoint has lacked a route since the last reload. No event announces a route with a gateway.
 	hasUnreachablePeer bool
+	hasAppliedRoutes   bool
 }
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
 	hasLostBridge := slices.ContainsFunc(changes.DownDeviceIndexes, func(index int) bool { return i.preparedDevices[index] })
 	hasNewPath := slices.ContainsFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { _, isEndpoint := i.paths[prefix.Addr()]; return isEndpoint })
 	hasLostProxyARP := changes.HasLostProxyARP && len(i.preparedDevices) > 0
-	hasLostTunnel := i.config.HasTunnel() && (changes.HasTunnelChanged || slices.ContainsFunc(changes.DeletedNextHopIDs, i.table.HasNextHop))
+	hasLostTunnel := i.config.HasTunnel() && (changes.HasTunnelChanged || changes.HasDefaultRouteChanged || slices.ContainsFunc(changes.DeletedNextHopIDs, i.table.HasNextHop))
 	if changes.IsIncomplete || changes.HasLostNextHop || hasLostTunnel || hasLostBridge || hasLostProxyARP || hasNewPath || slices.ContainsFunc(changes.Networks, i.dependsOnNetwork) {
 		i.reload.requestUpdate()
 	}
@@ -93,6 +94,7 @@ func (i *installer) reloadKernelState() error {
 	}
 	i.isIPv6Enabled, i.paths, i.preparedDevices, i.hasNextHop = sysctl.IsIPv6Enabled(), map[netip.Addr]routetable.Path{}, map[int]bool{}, false
 	i.hasUnreachablePeer = false
+	i.updateTunnelRetention()
 	return nil
 }
 
@@ -105,7 +107,7 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 	if changedEndpoints[i.config.Endpoint] && i.config.HasTunnel() && !isComplete {
 		i.reload.requestUpdate()
 	}
-	ownership := i.getOwnership(Query{IsComplete: isComplete, ChangedEndpoints: changedEndpoints})
+	ownership := i.getOwnership(Query{IsComplete: isComplete, ChangedEndpoints: changedEndpoints, RetainsTunnel: i.tunnel.isRetained})
 	if !ownership.IsKnown {
 		return ownership, nil
 	}
@@ -140,7 +142,11 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 	if ownership.HasLeft {
 		err = i.table.RemoveNextHops()
 	}
-	err = errors.Join(err, i.table.Apply(ownership.Scope, desired))
+	applyRoutes := i.table.Apply
+	if !i.hasAppliedRoutes {
+		applyRoutes, i.hasAppliedRoutes = i.applyFirstRoutes, true
+	}
+	err = errors.Join(err, applyRoutes(ownership.Scope, desired))
 	if isComplete && i.config.HasTunnel() {
 		err = errors.Join(err, i.table.RemoveUnusedNextHops())
 	} else if isComplete {

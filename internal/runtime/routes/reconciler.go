@@ -37,6 +37,8 @@ type Status struct {
 	Err                           error
 	// Problems describes what only the operator can repair, each with its remedy.
 	Problems []string
+	// HasIPv4Source and HasIPv6Source mean that containers on other hosts can reply to this host's own packets.
+	HasIPv4Source, HasIPv6Source bool
 }
 
 // Reconciler makes the kernel follow an Ownership. Its zero value is ready for use.
@@ -76,7 +78,7 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 	// Run does not wait for this goroutine, which only reads.
 	go filtering.policies.runChecks(ctx, notify)
 	var tunnelWatchErr error
-	if config.HasTunnel() {
+	if config.HasTunnel() || table.HasTunnel() {
 		tunnelWatchErr = watcher.WatchTunnel(netwatch.Tunnel{AddressWords: routetable.ListTunnelAddressWords(), NamePrefix: routetable.TunnelNamePrefix, Table: routetable.HostTable})
 	}
 	watchContainerRoutes := sync.OnceValue(watcher.WatchContainerRoutes)
@@ -94,7 +96,12 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 			table.AnnounceRoutedContainers(slices.DeleteFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { return !slices.ContainsFunc(routing.blocks, prefix.Overlaps) }))
 		}
 		filtering.updateForwarding(changes, routing.blocks, ownership.Foreign)
+		hostAddress := routing.tunnel.hostAddress
+		if config.Mode.IsEnabled() && !config.HasTunnel() {
+			hostAddress = names.getAddress(config.Endpoint)
+		}
 		r.publishStatus(logger, Status{
+			HasIPv4Source: hostAddress.Is4(), HasIPv6Source: hostAddress.Is6() || config.Mode == Auto || config.Mode == VXLAN,
 			RouteCount: table.CountRoutes(), UnroutedPeerCount: routing.unrouted.countPeers(),
 			Err: errors.Join(err, routing.err, filtering.err), Problems: slices.Concat(routing.listProblems(), filtering.policies.listProblems()),
 		})

@@ -50,6 +50,8 @@ type tunnel struct {
 	hostRouteFamilies addressFamilies
 	isRemoved         bool
 	unmasqueraded     []netip.Prefix
+	// isRetained means that only open connections keep the tunnel. isSwitching is that of firewall.Tunnel.
+	isRetained, isSwitching bool
 }
 
 // PrepareTunnel creates the interfaces of a missing tunnel, and leaves them down. The containers that start before
@@ -90,10 +92,7 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	if isReload || !t.hostAddress.IsValid() {
 		t.hostAddress, t.source = i.selectHostAddress(added)
 		t.ingressName = i.table.FindIngressInterface(t.source)
-		t.defaultInterfaces = nil
-		for _, uplink := range i.table.ListUplinks(defaultRouteProbes) {
-			t.defaultInterfaces = append(t.defaultInterfaces, uplink.Name)
-		}
+		t.defaultInterfaces = i.table.ListDefaultInterfaces(defaultRouteProbes)
 	}
 	// The rules precede the interface, which would otherwise accept any sender.
 	if err := i.updateTunnelRules(added, removed, ownership.HasAllMembers, mayBeDamaged); err != nil {
@@ -223,6 +222,7 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		DefaultInterfaces: t.defaultInterfaces,
 		RoutesDirectly:    i.config.Mode == Auto || i.config.Mode == All,
 		NextHopPrefix:     routetable.NextHopPrefix,
+		IsSwitching:       t.isSwitching,
 	}
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
 		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)
@@ -280,9 +280,18 @@ func (i *installer) planHostRoutes(members []netip.Addr) (routes []routetable.Ro
 		if i.isEncapsulated(path) && (endpoint.Is4() || hasIPv6) {
 			addRoute(endpoint, endpoint)
 		}
-		// Only the tunnel carries a derived address, whichever path this host prefers.
-		if endpoint.Is4() && hasIPv6 {
-			addRoute(routetable.DeriveHostAddress(endpoint), endpoint)
+		if !endpoint.Is4() || !hasIPv6 {
+			continue
+		}
+		// A derived address has the path of its host's containers. No router has a route to it.
+		derived := routetable.DeriveHostAddress(endpoint)
+		if i.config.Mode == Auto && !i.isEncapsulated(path) {
+			routes = append(routes, routetable.Route{
+				Prefix: netip.PrefixFrom(derived, derived.BitLen()), IsHostRoute: true,
+				Gateway: routetable.DeriveNextHop(endpoint), DeviceIndex: path.DeviceIndex,
+			})
+		} else {
+			addRoute(derived, endpoint)
 		}
 	}
 	return routes

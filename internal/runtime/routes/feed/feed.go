@@ -90,6 +90,8 @@ func (f *Feed) ExpectsPeerRoutes() bool {
 func (f *Feed) DescribeOwnership(config routes.Config, query routes.Query, hasLeft bool) routes.Ownership {
 	state, self, changes := f.host.Replica, f.host.Membership.GetNewestOwnerID(), f.changes
 	f.changes = &routeChanges{self: self}
+	config.AcceptsVXLAN = config.AcceptsVXLAN || query.RetainsTunnel
+	config.AcceptsVXLAN = config.AcceptsVXLAN || query.RetainsTunnel
 	ownership := routes.Ownership{HasLeft: hasLeft, SelfID: self.String(), LocalChange: f.local.watchNextChange()}
 	if config.Mode.RoutesToPeers() || config.HasTunnel() {
 		ownership.FleetChange = f.fleet.watchNextChange()

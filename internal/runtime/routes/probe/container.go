@@ -21,7 +21,8 @@ const interfaceName = "eth0"
 type container struct {
 	audit.ProbeContainer
 	namespacePath string
-	socket        *net.UDPConn
+	// hostSocket is in the host's namespace.
+	socket, hostSocket *net.UDPConn
 	// calls runs functions on the parked thread. Closing it ends that thread.
 	calls chan func()
 	// pair is nil until attach.
@@ -31,9 +32,13 @@ type container struct {
 }
 
 func createContainer() (*container, error) {
-	c := &container{calls: make(chan func()), replies: make(chan uint64, 16*audit.MaxProbeTargetCount)}
+	hostSocket, err := net.ListenUDP("udp", nil)
+	if err != nil {
+		return nil, err
+	}
+	c := &container{hostSocket: hostSocket, calls: make(chan func()), replies: make(chan uint64, 16*audit.MaxProbeTargetCount)}
 	go c.serveCalls(make(chan struct{}))
-	err := c.runOnThread(func() (err error) {
+	err = c.runOnThread(func() (err error) {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			c.namespacePath = fmt.Sprintf("/proc/%d/task/%d/ns/net", unix.Getpid(), unix.Gettid())
 			c.socket, err = net.ListenUDP("udp", nil)
@@ -42,10 +47,11 @@ func createContainer() (*container, error) {
 	})
 	if err != nil {
 		close(c.calls)
-		return nil, err
+		return nil, errors.Join(err, hostSocket.Close())
 	}
 	c.Port = uint16(c.socket.LocalAddr().(*net.UDPAddr).Port)
-	go c.receivePackets()
+	go c.receivePackets(c.socket)
+	go c.receivePackets(c.hostSocket)
 	return c, nil
 }
 
@@ -127,5 +133,5 @@ func (c *container) remove() (err error) {
 		c.pair.Close()
 	}
 	close(c.calls)
-	return errors.Join(err, c.socket.Close())
+	return errors.Join(err, c.socket.Close(), c.hostSocket.Close())
 }

@@ -3,6 +3,7 @@ package probe
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,16 +22,16 @@ const (
 	ipv4HeaderBytes, ipv6HeaderBytes = 28, 48
 )
 
-// receivePackets answers requests until the socket is closed.
-func (c *container) receivePackets() {
+// receivePackets runs until socket is closed. Only the container's socket answers requests.
+func (c *container) receivePackets(socket *net.UDPConn) {
 	buffer := make([]byte, 1<<16)
 	for {
-		length, source, err := c.socket.ReadFromUDPAddrPort(buffer)
+		length, source, err := socket.ReadFromUDPAddrPort(buffer)
 		switch {
 		case err != nil:
 			return
 		case length < headerBytes:
-		case buffer[0] == requestKind:
+		case buffer[0] == requestKind && socket == c.socket:
 			buffer[0] = replyKind
 			_, _ = c.socket.WriteToUDPAddrPort(buffer[:length], source) // The sender reports a loss.
 		case buffer[0] == replyKind:
@@ -44,16 +45,17 @@ func (c *container) receivePackets() {
 
 // exchange is a request and its reply.
 type exchange struct {
+	socket       *net.UDPConn
 	destination  netip.AddrPort
 	payloadBytes int
 }
 
 // sendProbes exchanges a small packet, and one of the smaller of both MTUs, with each address of targets that has a
-// family of the container.
-func (c *container) sendProbes(targets []audit.ProbeContainer) (losses []audit.ProbeLoss) {
+// family of the container. The host exchanges a small packet with each of those for which it hasHostSource.
+func (c *container) sendProbes(targets []audit.ProbeContainer, hasHostSource func(netip.Addr) bool) (losses []audit.ProbeLoss) {
 	type probe struct {
-		loss                   audit.ProbeLoss
-		smallToken, largeToken uint64
+		loss                              audit.ProbeLoss
+		smallToken, largeToken, hostToken uint64
 	}
 	var probes []probe
 	pending := map[uint64]exchange{}
@@ -66,22 +68,28 @@ func (c *container) sendProbes(targets []audit.ProbeContainer) (losses []audit.P
 				audit.ProbeLoss{Node: target.Node, Address: address, PacketBytes: min(c.MTU, target.MTU)},
 				rand.Uint64(),
 				rand.Uint64(),
+				rand.Uint64(),
 			}
 			destination, overhead := netip.AddrPortFrom(address, target.Port), ipv4HeaderBytes
 			if address.Is6() {
 				overhead = ipv6HeaderBytes
 			}
-			pending[added.smallToken] = exchange{destination, headerBytes}
-			pending[added.largeToken] = exchange{destination, max(added.loss.PacketBytes-overhead, headerBytes)}
+			pending[added.smallToken] = exchange{c.socket, destination, headerBytes}
+			pending[added.largeToken] = exchange{c.socket, destination, max(added.loss.PacketBytes-overhead, headerBytes)}
+			if hasHostSource(address) {
+				pending[added.hostToken] = exchange{c.hostSocket, destination, headerBytes}
+			}
 			probes = append(probes, added)
 		}
 	}
 	c.runExchanges(pending)
 	for _, sent := range probes {
 		if _, isLost := pending[sent.largeToken]; !isLost {
-			continue
+			if _, sent.loss.IsFromHost = pending[sent.hostToken]; !sent.loss.IsFromHost {
+				continue
+			}
 		}
-		if _, isLost := pending[sent.smallToken]; isLost {
+		if _, isLost := pending[sent.smallToken]; isLost || sent.loss.IsFromHost {
 			sent.loss.PacketBytes = 0
 		}
 		losses = append(losses, sent.loss)
@@ -96,7 +104,7 @@ func (c *container) runExchanges(pending map[uint64]exchange) {
 			payload := make([]byte, request.payloadBytes)
 			payload[0] = requestKind
 			binary.BigEndian.PutUint64(payload[1:], token)
-			_, _ = c.socket.WriteToUDPAddrPort(payload, request.destination) // A failure is a loss.
+			_, _ = request.socket.WriteToUDPAddrPort(payload, request.destination) // A failure is a loss.
 		}
 		for timeout := time.After(attemptInterval); timeout != nil && len(pending) > 0; {
 			select {

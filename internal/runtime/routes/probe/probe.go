@@ -6,6 +6,7 @@ package probe
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ type Prober struct {
 	// Allocate and Release act on AllocationID.
 	Allocate func(api.Attributes) (api.Allocation, error)
 	Release  func() error
+	// HasHostSource reports whether the host has an address to which a container at destination should be able to reply.
+	HasHostSource func(destination netip.Addr) bool
 
 	mutex sync.Mutex
 	// current is nil unless the check checkID is running.
@@ -48,7 +51,7 @@ func (p *Prober) RunStep(request audit.ProbeRequest) (report audit.ProbeReport) 
 	case !isOwn:
 		err = errors.New("another connectivity check is running, or the daemon has restarted; repeat the check")
 	case request.Step == audit.SendProbes:
-		report.Losses = p.current.sendProbes(request.Containers)
+		report.Losses = p.current.sendProbes(request.Containers, p.HasHostSource)
 	}
 	if err != nil {
 		return audit.ProbeReport{Error: err.Error()}

@@ -1,0 +1,62 @@
+package routes
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"go4.org/netipx"
+
+	"ringlet/internal/platform/conntrack"
+	"ringlet/internal/platform/routetable"
+)
+
+// This file keeps established connections through a switch of the mode. See journal/mode-switch.md.
+
+// applyFirstRoutes installs the first routes after a start, which may have changed the mode. Another program's
+// masquerading binds a flow to its output interface, so the flows whose route moves into the tunnel are pinned first.
+func (i *installer) applyFirstRoutes(scope []netip.Prefix, desired []routetable.Route) error {
+	var builder netipx.IPSetBuilder
+	usesTunnel := func(route routetable.Route) bool { return route.NextHopID != 0 }
+	for _, route := range desired {
+		if usesTunnel(route) && !slices.ContainsFunc(i.table.FindPeerRoutes(route.Prefix), usesTunnel) {
+			builder.AddPrefix(route.Prefix)
+		}
+	}
+	moved, _ := builder.IPSet() // The prefixes are valid.
+	if len(moved.Ranges()) == 0 {
+		return i.table.Apply(scope, desired)
+	}
+	i.tunnel.isSwitching = true
+	err := i.updateTunnelRules(nil, nil, false, false)
+	if err == nil {
+		// A flow that has kept a container's source is not masqueraded.
+		containers := i.listContainerPrefixes()
+		isMasqueraded := func(source, destination netip.Addr) bool {
+			return moved.Contains(destination) && !slices.ContainsFunc(containers, func(prefix netip.Prefix) bool { return prefix.Contains(source) })
+		}
+		if err = conntrack.PinTranslations(isMasqueraded); err != nil {
+			err = fmt.Errorf("keep the masqueraded connections that move into the tunnel: %w", err)
+		}
+	}
+	err = errors.Join(err, i.table.Apply(scope, desired))
+	i.tunnel.isSwitching = false
+	return errors.Join(err, i.updateTunnelRules(nil, nil, false, false))
+}
+
+// updateTunnelRetention keeps the tunnel of an earlier mode while a connection has an address that only the tunnel
+// routes. Both hosts of such a connection track it, so both keep accepting VXLAN packets.
+func (i *installer) updateTunnelRetention() {
+	t := &i.tunnel
+	if t.isRemoved || !i.config.Mode.IsEnabled() || (i.config.HasTunnel() && !t.isRetained) {
+		return
+	}
+	t.isRetained = false
+	if port := i.table.GetTunnelPort(); port != 0 {
+		// A kernel without ctnetlink lists no connection.
+		t.isRetained, _ = conntrack.HasOpenConnection(routetable.HostAddressPrefix)
+		i.config.VXLANPort = port
+	}
+	i.config.AcceptsVXLAN = t.isRetained
+}
