@@ -133,3 +133,16 @@ func TestHostWhoseFirstScanFailsCollectsNoSpace(t *testing.T) {
 		require.LessOrEqual(t, failing.Node.Allocator.Counts().Owned, ownedCount, "%s", failing)
 	}
 }
+
+// N648. Those matchmakers cannot collect addresses, so their donors export them.
+func TestSiteExportsWhileTheFirstScansOfAllItsMatchmakersFail(t *testing.T) {
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/22", 9, 2)
+	for _, failing := range matchmakers {
+		failing.Crash()
+		failing.Kernel.FailsScans = true
+		failing.Start()
+		cluster.RunFor(refilltest.SettleTime)
+	}
+	cluster.RunFor(time.Minute)
+	requireAllFreeAddresses(t, cluster, cluster.Hosts[9], append(others, cluster.Hosts[9:]...))
+}

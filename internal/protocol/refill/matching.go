@@ -157,7 +157,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 // canMatchFor reports whether the own site may serve recipient. That is false for another site's host while
 // exports stall, because each donor would lock a batch for it.
 func (m *matchmaker) canMatchFor(recipient ownership.Recipient) bool {
-	return m.host.IsOwnDomain(recipient.ID.Domain) || m.canCollectFor(recipient)
+	return m.host.IsOwnDomain(recipient.ID.Domain) || m.sender.CanGiveTo(recipient)
 }
 
 // canCollectFor reports whether recipient needs exports, and this host can take addresses and export them.
