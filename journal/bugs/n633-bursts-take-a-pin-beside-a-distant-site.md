@@ -6,8 +6,15 @@
 
 **Cause.** A matchmaker spares the pins while it awaits another site's answer, but any message ended that wait. In all four traces the other site had answered "accepted" or "partly settled", and its export was still on its way to the first host. No count had those addresses, so the second host's last resort found only pins.
 
-**Fix.** The wait lasts until each order to another site is settled, or for 3 s.
+**Failed attempt.** Waiting until each order was settled passed 300 seeds, which was luck: after another change of timing, 10 of 1,000 failed. Those showed three more ways to the same wrong conclusion.
 
-**Test.** `TestTwoBurstsLeavePinnedAddressesOnEverySeed`, on 100 seeds. Of 300 seeds, 4 failed before and none after.
+**Fix.** A matchmaker now knows of the unpinned addresses that its counts lack:
 
-**Cost.** While an export is on its way to the site, a start that only a pin could serve is refused instead.
+- The wait lasts until each order to another site is settled and its recipient has had 150 ms to report, or for 3 s.
+- A root tells the site's other roots that it waits, so their last resorts spare the pins too.
+- Reports count the unpinned addresses of a last resort separately, and a matchmaker orders those first. It had drawn among all, so a pin could precede the surplus that another host had just received.
+- A last resort that another site refuses late says that the pins were spared. Its recipient had otherwise taken its own pin at the deadline: the last 5 of the 1,000 seeds.
+
+**Test.** `TestTwoBurstsLeavePinnedAddressesOnEverySeed`, on 100 seeds. None of 1,000 fails.
+
+**Cost.** While an export is on its way to the site, a start that only a pin could serve is refused instead. Two optional fields in reports.

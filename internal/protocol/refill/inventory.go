@@ -32,6 +32,10 @@ type fallbackCounts struct {
 	CoveredCount int `cbor:"3,keyasint,omitempty"`
 	// SpokeHeldCount is SpokeFreeCount for the allocated addresses. Commit 6a547762 omits it.
 	SpokeHeldCount int `cbor:"4,keyasint,omitempty"`
+	// UnpinnedCount is the part of LastResortCount that is known to have no pin.
+	UnpinnedCount int `cbor:"5,keyasint,omitempty"`
+	// AwaitsExport means, in the sum of a group, that its matchmaker's exportTracker is not empty.
+	AwaitsExport bool `cbor:"6,keyasint,omitempty"`
 }
 
 // sizeClasses counts the addresses that any demand can take.
@@ -71,7 +75,7 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses, fallback fallb
 		counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, counts.SpokeFreeCount, classes, fallback,
 	}
 	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
-		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, fallback.SpokeHeldCount, counts.SpokeFreeCount),
+		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, fallback.SpokeHeldCount, fallback.UnpinnedCount, counts.SpokeFreeCount),
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
@@ -84,6 +88,7 @@ func (i *inventory) addInventory(other *inventory) {
 	i.SpokeHeldCount += other.SpokeHeldCount
 	i.ForeignCount += other.ForeignCount
 	i.LastResortCount += other.LastResortCount
+	i.UnpinnedCount += other.UnpinnedCount
 	i.CoveredCount += other.CoveredCount
 	for class := range i.Spare {
 		i.Spare[class] += other.Spare[class]
@@ -95,6 +100,7 @@ func (i *inventory) addInventory(other *inventory) {
 func (i inventory) subtractAvailable(count int) inventory {
 	i.ForeignCount = max(0, i.ForeignCount-max(0, count-i.AvailableCount))
 	i.AvailableCount, i.LastResortCount = max(0, i.AvailableCount-count), max(0, i.LastResortCount-count)
+	i.UnpinnedCount = max(0, i.UnpinnedCount-count)
 	for class := range i.Spare {
 		i.Spare[class], i.Ready[class] = max(0, i.Spare[class]-count), max(0, i.Ready[class]-count)
 	}
@@ -134,7 +140,8 @@ func (i inventory) isCloseTo(other inventory) bool {
 		return max(first-second, second-first) <= max(minTolerance, i.Spare[0]/4, other.Spare[0]/4)
 	}
 	hasSameFallback := (i.ForeignCount == 0) == (other.ForeignCount == 0) && isClose(i.ForeignCount, other.ForeignCount) &&
-		(i.LastResortCount == 0) == (other.LastResortCount == 0) && i.CoveredCount == other.CoveredCount
+		(i.LastResortCount == 0) == (other.LastResortCount == 0) && (i.UnpinnedCount == 0) == (other.UnpinnedCount == 0) &&
+		i.AwaitsExport == other.AwaitsExport && i.CoveredCount == other.CoveredCount
 	if (i.AvailableCount == 0) != (other.AvailableCount == 0) || (i.AvailableCount == 0 && !hasSameFallback) {
 		return false
 	}

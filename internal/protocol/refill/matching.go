@@ -24,6 +24,8 @@ type matching struct {
 	partCount int
 	// isLastResort is that of the order. Only the parts that find no other address have it.
 	isLastResort bool
+	// sparesPins is that of the order.
+	sparesPins bool
 	// excluded holds the recipient, and the sources that have refused a part.
 	excluded []*source
 	// retriesUntil is when the recipient has stopped relying on the order, at the latest.
@@ -34,7 +36,7 @@ type matching struct {
 // its count or sufficientCount. It returns the rest, and the result that announces the exports.
 func (m *matchmaker) matchOrder(received order, reply func(result)) (rest order, exports result) {
 	current := &matching{
-		matchmaker: m, reply: reply, isLastResort: received.IsLastResort && !received.IsLocal,
+		matchmaker: m, reply: reply, isLastResort: received.IsLastResort && !received.IsLocal, sparesPins: received.SparesPins,
 		excluded: []*source{m.sources.hosts.findSource(received.Recipient.ID.Node)}, retriesUntil: m.host.Now() + exportTimeout,
 	}
 	return current.forwardParts(received)
@@ -50,11 +52,15 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		// The rest of a required count does not justify an export.
 		rest.IsLocal = requested.IsLocal || (isMostlyMatched && rest.UrgentCount == 0)
 		selected, count, class := m.selectPartSource(rest, requested.Count-rest.Count)
+		isUnpinned := false
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 && m.canMatchFor(rest.Recipient) {
-			rest.SparesPins = rest.SparesPins || m.sources.awaitsOtherSite()
+			rest.SparesPins = rest.SparesPins || m.awaitsOtherSite()
 			exports.SparesPins = rest.SparesPins
-			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
+			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.UnpinnedCount })
+			if isUnpinned = selected != nil; !isUnpinned {
+				selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
+			}
 		}
 		if selected == nil {
 			break
@@ -70,6 +76,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		var part order
 		part, rest = rest.splitAtCount(count)
+		part.SparesPins = part.SparesPins || isUnpinned
 		if part.IsExhaustive = isExhaustive; selected.scope == scopeHost {
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
 			part.MinClass, part.RequiredCount = class, part.UrgentCount
@@ -130,6 +137,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 			}
 			retry := part
 			retry.Count, retry.RequiredCount, retry.UrgentCount = count, count, count
+			retry.SparesPins = m.sparesPins
 			rest, exports := m.forwardParts(retry)
 			if rest.Count == count && answer.Grant.IsEmpty() && part.Scope == scopeFleet {
 				// A source that always refuses must not prevent a search. Its count may be that of the recipient.
@@ -143,6 +151,8 @@ func (m *matching) forwardPart(selected *source, part order) {
 			}
 		}
 		if answer.hasProgress() {
+			// A late refusal has no retry, and must not make the recipient take its own pinned address either.
+			answer.SparesPins = answer.SparesPins || (m.isLastResort && m.awaitsOtherSite())
 			m.reply(answer)
 		}
 		return nil

@@ -21,6 +21,7 @@ type matchmaker struct {
 	sender  *transfer.Sender
 	local   *donor
 	search  *search
+	exports *exportTracker
 	// handleChange runs after a result or an order has changed a source to the given inventory.
 	handleChange func(inventory)
 	// buildSiteTotals is that of the totalsExchange.
@@ -43,6 +44,7 @@ func newMatchmaker(shared *topology, calls *callTable, local *donor, handleChang
 		}
 		handleChange(current)
 	}
+	m.exports = newExportTracker(m.host, func() { handleChange(inventory{}) })
 	m.search = newSearch(shared, m)
 	return m
 }
@@ -110,10 +112,9 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		selected.inventory = selected.subtractAvailable(sent.Count * linkCount)
 	}
 	selected.orderedAt = min(selected.orderedAt, sentAt)
-	pending := &exportOrder{sent.Count, sentAt + maxAnswerDelay}
-	if isForeign && sent.Scope != scopeFleet && !sent.IsLastResort {
-		m.sources.removeEndedOrders()
-		m.sources.exportOrders = append(m.sources.exportOrders, pending)
+	recordResult := func(result) {}
+	if isForeign && sent.Count > 0 && sent.Scope != scopeFleet && !sent.IsLastResort {
+		recordResult = m.exports.trackOrder(sent.Count)
 	}
 	m.calls.sendOrder(selected.node, sent, func(answer result) error {
 		current, err := answer.decodeInventory()
@@ -126,7 +127,7 @@ func (m *matchmaker) forwardOrder(selected *source, sent order, handle func(resu
 		if answer.isFinal {
 			answer.SettledCount = sent.Count
 		}
-		if pending.unsettledCount -= answer.SettledCount; answer.hasProgress() {
+		if recordResult(answer); answer.hasProgress() {
 			err = handle(result{
 				SettledCount: answer.SettledCount, ExportCount: answer.ExportCount, IsExport: answer.IsExport || isForeign,
 				ReopenedCount: answer.ReopenedCount, IsSuspended: answer.IsSuspended, Donor: answer.Donor, Grant: answer.Grant,

@@ -49,7 +49,12 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 			return group.stripOffer()
 		}
 	})
-	e.group = newPublisher(host, groupTiming, func() []inventory { return []inventory{sources.sumGroup(publishedSilence)} },
+	buildGroup := func() []inventory {
+		group := sources.sumGroup(publishedSilence)
+		group.AwaitsExport = !local.exports.isEmpty()
+		return []inventory{group}
+	}
+	e.group = newPublisher(host, groupTiming, buildGroup,
 		func(current []inventory) int {
 			return e.sendSum(scopeGroup, current[0], e.listRecipients(scopeGroup)...)
 		})

@@ -1,0 +1,67 @@
+package refill
+
+import (
+	"slices"
+	"time"
+
+	"ringlet/internal/core/env"
+	"ringlet/internal/protocol/refill/transfer"
+)
+
+// exportTracker holds a matchmaker's orders to other sites, apart from last resorts, while no count has their
+// addresses: until the order is settled, and its recipient has had the time to report them.
+type exportTracker struct {
+	host   *transfer.Host
+	task   *env.Task
+	orders []*trackedOrder
+}
+
+type trackedOrder struct {
+	unsettledCount int
+	// reportedAt is when the sums include the order's last grant.
+	expiresAt, reportedAt time.Duration
+}
+
+// newExportTracker calls handleEmpty after the last order has expired.
+func newExportTracker(host *transfer.Host, handleEmpty func()) *exportTracker {
+	t := &exportTracker{host: host}
+	t.task = env.NewTask(host, func() {
+		if t.isEmpty() {
+			handleEmpty()
+		}
+		for _, tracked := range t.orders {
+			t.task.ScheduleWithin(tracked.expiresAt - host.Now())
+		}
+	})
+	return t
+}
+
+// trackOrder adds an order for count addresses, and returns the function that takes its results.
+func (t *exportTracker) trackOrder(count int) func(result) {
+	tracked := &trackedOrder{unsettledCount: count, expiresAt: t.host.Now() + maxAnswerDelay}
+	t.orders = append(t.orders, tracked)
+	t.task.ScheduleWithin(maxAnswerDelay)
+	return func(answer result) {
+		now := t.host.Now()
+		if !answer.Grant.IsEmpty() {
+			tracked.reportedAt = now + hostTiming.interval + groupTiming.interval
+		}
+		if tracked.unsettledCount -= answer.SettledCount; tracked.unsettledCount <= 0 && now < tracked.expiresAt {
+			tracked.expiresAt = max(tracked.reportedAt, now)
+			t.task.ScheduleWithin(tracked.expiresAt - now)
+		}
+	}
+}
+
+func (t *exportTracker) isEmpty() bool {
+	t.orders = slices.DeleteFunc(t.orders, func(tracked *trackedOrder) bool { return t.host.Now() >= tracked.expiresAt })
+	return len(t.orders) == 0
+}
+
+// awaitsOtherSite reports whether addresses may be on their way to this root or another. The lack of a source then proves nothing.
+func (m *matchmaker) awaitsOtherSite() bool {
+	groups := &m.sources.groups
+	return !m.exports.isEmpty() || slices.ContainsFunc(groups.sources, func(known *source) bool {
+		return known.AwaitsExport && !groups.isSilent(known, m.host.Now())
+	})
+}
