@@ -12,7 +12,7 @@
 
 - The wait lasts until each order to another site is settled and its recipient has had 150 ms to report, or for 3 s.
 - A root tells the site's other roots that it waits, so their last resorts spare the pins too.
-- Reports count the unpinned addresses of a last resort separately, and a matchmaker orders those first. It had drawn among all, so a pin could precede the surplus that another host had just received.
+- Reports count the pinned addresses separately, and a last resort takes all others first. It had drawn among all, so a pin could precede the surplus that another host had just received.
 - A last resort that another site refuses late says that the pins were spared. Its recipient had otherwise taken its own pin at the deadline: the last 5 of the 1,000 seeds.
 
 **Test.** `TestTwoBurstsLeavePinnedAddressesOnEverySeed`, on 100 seeds. None of 1,000 fails.

@@ -102,8 +102,8 @@ func (d *donor) countSpace(space allocator.Space) inventory {
 		}
 		withheldCount := min(retainedCount, d.demand.countWithheld(freeCount))
 		current.AvailableCount = max(0, min(unpinned.Count(), freeCount-withheldCount))
-		current.UnpinnedCount = unpinned.Count()
-		current.LastResortCount = current.UnpinnedCount + space.Pinned.Count()
+		current.PinnedCount = space.Pinned.Count()
+		current.LastResortCount = unpinned.Count() + current.PinnedCount
 	}
 	return current
 }
@@ -170,7 +170,7 @@ func (d *donor) fillOrder(received order, reply func(result)) {
 	if !received.IsLastResort {
 		urgentCount = current.AvailableCount
 		if received.IsExhaustive {
-			urgentCount = max(urgentCount, current.UnpinnedCount-d.demand.countWithheldForBurst())
+			urgentCount = max(urgentCount, current.countUnpinned()-d.demand.countWithheldForBurst())
 		}
 		space.Pinned.Clear()
 	}

@@ -14,6 +14,8 @@ type exportTracker struct {
 	host   *transfer.Host
 	task   *env.Task
 	orders []*trackedOrder
+	// isPublished is the AwaitsExport of the group's latest sum.
+	isPublished bool
 }
 
 type trackedOrder struct {

@@ -32,9 +32,9 @@ type fallbackCounts struct {
 	CoveredCount int `cbor:"3,keyasint,omitempty"`
 	// SpokeHeldCount is SpokeFreeCount for the allocated addresses. Commit 6a547762 omits it.
 	SpokeHeldCount int `cbor:"4,keyasint,omitempty"`
-	// UnpinnedCount is the part of LastResortCount that is known to have no pin.
-	UnpinnedCount int `cbor:"5,keyasint,omitempty"`
-	// AwaitsExport means, in the sum of a group, that its matchmaker's exportTracker is not empty.
+	// PinnedCount is a part of LastResortCount. Commit 6a547762 omits it.
+	PinnedCount int `cbor:"5,keyasint,omitempty"`
+	// AwaitsExport means, in the sum of a group, that its site has pins and its matchmaker's exportTracker is not empty.
 	AwaitsExport bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -75,7 +75,7 @@ func decodeInventory(counts inventoryCounts, classes sizeClasses, fallback fallb
 		counts.Domain, counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount, counts.SpokeFreeCount, classes, fallback,
 	}
 	return decoded, cmp.Or(checkCounts(counts.HostCount, counts.HeldCount, counts.FreeCount, counts.AvailableCount),
-		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, fallback.SpokeHeldCount, fallback.UnpinnedCount, counts.SpokeFreeCount),
+		checkCounts(fallback.ForeignCount, fallback.LastResortCount, fallback.CoveredCount, fallback.SpokeHeldCount, fallback.PinnedCount, counts.SpokeFreeCount),
 		checkCounts(classes.Spare[:]...), checkCounts(classes.Ready[:]...))
 }
 
@@ -88,7 +88,7 @@ func (i *inventory) addInventory(other *inventory) {
 	i.SpokeHeldCount += other.SpokeHeldCount
 	i.ForeignCount += other.ForeignCount
 	i.LastResortCount += other.LastResortCount
-	i.UnpinnedCount += other.UnpinnedCount
+	i.PinnedCount += other.PinnedCount
 	i.CoveredCount += other.CoveredCount
 	for class := range i.Spare {
 		i.Spare[class] += other.Spare[class]
@@ -100,7 +100,7 @@ func (i *inventory) addInventory(other *inventory) {
 func (i inventory) subtractAvailable(count int) inventory {
 	i.ForeignCount = max(0, i.ForeignCount-max(0, count-i.AvailableCount))
 	i.AvailableCount, i.LastResortCount = max(0, i.AvailableCount-count), max(0, i.LastResortCount-count)
-	i.UnpinnedCount = max(0, i.UnpinnedCount-count)
+	i.PinnedCount = min(i.PinnedCount, i.LastResortCount)
 	for class := range i.Spare {
 		i.Spare[class], i.Ready[class] = max(0, i.Spare[class]-count), max(0, i.Ready[class]-count)
 	}
@@ -114,6 +114,9 @@ func (i inventory) stripOffer() inventory {
 		fallbackCounts: fallbackCounts{SpokeHeldCount: i.SpokeHeldCount},
 	}
 }
+
+// countUnpinned returns what a last resort can take without a pin.
+func (i inventory) countUnpinned() int { return max(0, i.LastResortCount-i.PinnedCount) }
 
 // canGive reports whether any order could take an address.
 func (i inventory) canGive() bool { return i.AvailableCount > 0 || i.LastResortCount > 0 }
@@ -140,7 +143,8 @@ func (i inventory) isCloseTo(other inventory) bool {
 		return max(first-second, second-first) <= max(minTolerance, i.Spare[0]/4, other.Spare[0]/4)
 	}
 	hasSameFallback := (i.ForeignCount == 0) == (other.ForeignCount == 0) && isClose(i.ForeignCount, other.ForeignCount) &&
-		(i.LastResortCount == 0) == (other.LastResortCount == 0) && (i.UnpinnedCount == 0) == (other.UnpinnedCount == 0) &&
+		(i.LastResortCount == 0) == (other.LastResortCount == 0) &&
+		(i.countUnpinned() == 0) == (other.countUnpinned() == 0) &&
 		i.AwaitsExport == other.AwaitsExport && i.CoveredCount == other.CoveredCount
 	if (i.AvailableCount == 0) != (other.AvailableCount == 0) || (i.AvailableCount == 0 && !hasSameFallback) {
 		return false

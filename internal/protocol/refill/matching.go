@@ -52,13 +52,13 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		// The rest of a required count does not justify an export.
 		rest.IsLocal = requested.IsLocal || (isMostlyMatched && rest.UrgentCount == 0)
 		selected, count, class := m.selectPartSource(rest, requested.Count-rest.Count)
-		isUnpinned := false
+		skipsPins := false
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 && m.canMatchFor(rest.Recipient) {
 			rest.SparesPins = rest.SparesPins || m.awaitsOtherSite()
 			exports.SparesPins = rest.SparesPins
-			selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.UnpinnedCount })
-			if isUnpinned = selected != nil; !isUnpinned {
+			selected, count = m.sources.drawInScope(rest, m.excluded, inventory.countUnpinned)
+			if skipsPins = selected != nil && selected.PinnedCount > 0; selected == nil {
 				selected, count = m.sources.drawInScope(rest, m.excluded, func(current inventory) int { return current.LastResortCount })
 			}
 		}
@@ -76,7 +76,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		}
 		var part order
 		part, rest = rest.splitAtCount(count)
-		part.SparesPins = part.SparesPins || isUnpinned
+		part.SparesPins = part.SparesPins || skipsPins
 		if part.IsExhaustive = isExhaustive; selected.scope == scopeHost {
 			// A donor whose report is outdated may substitute smaller CIDRs only for urgent demand.
 			part.MinClass, part.RequiredCount = class, part.UrgentCount

@@ -44,7 +44,11 @@ func newMatchmaker(shared *topology, calls *callTable, local *donor, handleChang
 		}
 		handleChange(current)
 	}
-	m.exports = newExportTracker(m.host, func() { handleChange(inventory{}) })
+	m.exports = newExportTracker(m.host, func() {
+		if m.exports.isPublished {
+			handleChange(inventory{})
+		}
+	})
 	m.search = newSearch(shared, m)
 	return m
 }

@@ -51,7 +51,8 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 	})
 	buildGroup := func() []inventory {
 		group := sources.sumGroup(publishedSilence)
-		group.AwaitsExport = !local.exports.isEmpty()
+		group.AwaitsExport = !local.exports.isEmpty() && sources.sumSite(0).PinnedCount > 0
+		local.exports.isPublished = group.AwaitsExport
 		return []inventory{group}
 	}
 	e.group = newPublisher(host, groupTiming, buildGroup,
