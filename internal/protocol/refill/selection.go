@@ -22,13 +22,6 @@ type sourceTables struct {
 	groups, sites sourceTable
 	// parents report no offers. They get each order that the other sources cannot fill.
 	parents sourceTable
-	// exportOrders holds the unsettled orders to sites and foreign, apart from last resorts.
-	exportOrders []*exportOrder
-}
-
-type exportOrder struct {
-	unsettledCount int
-	expiresAt      time.Duration
 }
 
 func newSourceTables(host *transfer.Host) *sourceTables {
@@ -77,18 +70,6 @@ func (t *sourceTables) countCovered() int {
 		}
 	}
 	return total
-}
-
-// awaitsOtherSite reports whether a source in another site has had addresses, and has yet to settle an order for them.
-// No count has them meanwhile, so the lack of a source proves nothing.
-func (t *sourceTables) awaitsOtherSite() bool {
-	t.removeEndedOrders()
-	return len(t.exportOrders) > 0
-}
-
-func (t *sourceTables) removeEndedOrders() {
-	now := t.sites.host.Now()
-	t.exportOrders = slices.DeleteFunc(t.exportOrders, func(sent *exportOrder) bool { return sent.unsettledCount <= 0 || now >= sent.expiresAt })
 }
 
 // buildSiteTotals takes each site's inventory from the sum, counterpart or entry of inherited that knows the most hosts.
