@@ -17,4 +17,4 @@
 
 **Cost.** One comparison for each received VXLAN packet. A masqueraded UDP flow to another member's published port loses its replies if it draws the source port 6790.
 
-**Remainder.** A host whose advertised address is on a NAT gateway cannot tell at which local address its peers' packets arrive, so it omits the second rule. A member that reaches one of its local addresses without passing a gateway can still carry such a send. The receiver cannot drop it, because the gateway's packets arrive at the same address. The sender could, if members published their local addresses. The expected failure is `TestContainerCannotHideAnEncapsulatedPacketForAHostBehindANATGateway`.
+**Behind a NAT gateway.** Such a host cannot tell at which local address its peers' packets arrive, so it omits the second rule, and a member that reached one of those addresses directly still carried the send. The TTL now tells the two apart: a member lowers it to 24 in each packet that it forwards to the VXLAN port, and such a host accepts only a higher one. A source port would not do, since a gateway can change it. `TestContainerCannotHideAnEncapsulatedPacketForAHostBehindANATGateway` shows it. A container's own traffic to that port passes at most 23 routers, and a member's to such a host at most 39, with the default TTL of 64. A member on 6a547762 does not lower the TTL.

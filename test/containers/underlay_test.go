@@ -177,7 +177,8 @@ func TestRoutedClientReceivesTheFINOfAnUntrackedConnection(t *testing.T) {
 			return err
 		})
 		runInNamespace(t, client, func() (err error) {
-			connection, err = net.Dial("tcp", listener.Addr().String())
+			// A keepalive would create a new conntrack entry.
+			connection, err = (&net.Dialer{KeepAlive: -1}).Dial("tcp", listener.Addr().String())
 			return err
 		})
 		accepted, err := listener.Accept()

@@ -2,7 +2,6 @@ package containers
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
-	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -424,11 +422,7 @@ func TestContainerCannotHideAnEncapsulatedPacketForAHostBehindANATGateway(t *tes
 		waitUntil(t, "a member's second datagram arrives", func() bool { return sendHiddenPacket(t, member, target, member.namespace, publicAddress) })
 		requireContainerTraffic(t, hosts)
 		require.False(t, sendHiddenPacket(t, member, target, member.container, publicAddress))
-		var violation error
-		if sendHiddenPacket(t, member, target, member.container, target.address) {
-			violation = errors.New("the container's packet was decapsulated")
-		}
-		knownbug.ExpectFailure(t, "N491", violation, "was decapsulated")
+		require.False(t, sendHiddenPacket(t, member, target, member.container, target.address))
 	})
 }
 

@@ -25,13 +25,6 @@ const (
 
 // buildRelayChains returns the chains of the forward hook, where the TTL has already been decremented.
 func (f family) buildRelayChains(tunnel Tunnel) []*chain {
-	write := &expr.Payload{
-		OperationType: expr.PayloadWrite, SourceRegister: 1,
-		Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1,
-	}
-	if f.tableFamily == nftables.TableFamilyIPv4 {
-		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipv4ChecksumOffset
-	}
 	// The 32-bit registers from NFT_REG32_00 overlay register 1.
 	loadPair := []expr.Any{f.loadAddress(f.sourceOffset), &expr.Payload{
 		DestRegister: unix.NFT_REG32_00 + f.addressBytes/wordBytes,
@@ -42,8 +35,7 @@ func (f family) buildRelayChains(tunnel Tunnel) []*chain {
 		own := netip.PrefixFrom(tunnel.HostAddresses[index], tunnel.HostAddresses[index].BitLen())
 		relay.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, own), dropVerdict)
 	}
-	relay.addRule(f.compareTimeToLive(expr.CmpOpGt, firstRelayTimeToLive),
-		&expr.Immediate{Register: 1, Data: []byte{firstRelayTimeToLive}}, write)
+	relay.addRule(f.limitTimeToLive(firstRelayTimeToLive))
 	relay.addRule(slices.Concat(f.compareTimeToLive(expr.CmpOpEq, firstRelayTimeToLive), loadPair),
 		&expr.Dynset{SrcRegKey: 1, SetName: relayedSetName, Operation: unix.NFT_DYNSET_OP_UPDATE})
 	// Among three relays, only the first and the third can be the same host.
@@ -109,6 +101,18 @@ func (f family) addReturnRules(prerouting *chain, tunnel Tunnel) []*chain {
 }
 
 func (t Tunnel) listPeerInterfaces() []string { return append([]string{t.InterfaceName}, t.Uplinks...) }
+
+// limitTimeToLive returns a rule that lowers a higher TTL to limit.
+func (f family) limitTimeToLive(limit byte) []expr.Any {
+	write := &expr.Payload{
+		OperationType: expr.PayloadWrite, SourceRegister: 1,
+		Base: expr.PayloadBaseNetworkHeader, Offset: f.timeToLiveOffset, Len: 1,
+	}
+	if f.tableFamily == nftables.TableFamilyIPv4 {
+		write.CsumType, write.CsumOffset = expr.CsumTypeInet, ipv4ChecksumOffset
+	}
+	return append(f.compareTimeToLive(expr.CmpOpGt, limit), &expr.Immediate{Register: 1, Data: []byte{limit}}, write)
+}
 
 func (f family) compareTimeToLive(operator expr.CmpOp, value byte) []expr.Any {
 	return []expr.Any{

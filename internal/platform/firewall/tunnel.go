@@ -12,6 +12,10 @@ import (
 
 const tunnelTableName, memberSetName = tableName + "_vxlan", "members"
 
+// maxForwardedTimeToLive is the highest TTL with which a member forwards another sender's packet for the VXLAN port.
+// A member's own packet starts with 64, so it can pass 39 routers and still have a higher one.
+const maxForwardedTimeToLive = 24
+
 // Tunnel describes the rules around the VXLAN interface.
 type Tunnel struct {
 	InterfaceName     string
@@ -166,6 +170,10 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	sender.addRule(f.matchMember(false), dropVerdict)
 	// A member's packets are untracked. A translated one was sent to another port, which the sender's host does not guard.
 	sender.addRule(matchStatus(sourceNATStatus|destinationNATStatus, true), dropVerdict)
+	// The sender's host does not know this host's local addresses, so it forwards a container's packet to them.
+	if !tunnel.LocalEndpoint.IsValid() {
+		sender.addRule(f.compareTimeToLive(expr.CmpOpLte, maxForwardedTimeToLive), dropVerdict)
+	}
 	for _, name := range tunnel.Uplinks {
 		sender.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), returnVerdict)
 	}
@@ -186,6 +194,7 @@ func (f family) buildAdmissionChains(tunnel Tunnel) []*chain {
 	port.addRule(matchVXLANHeader(tunnel.NetworkIdentifier), newGoto(sender))
 	port.addRule(f.matchMemberAt(f.destinationOffset, true), dropVerdict)
 	port.addRule(isForHost, dropVerdict)
+	port.addRule(f.limitTimeToLive(maxForwardedTimeToLive))
 
 	admission := newFilterChain("admit", nftables.ChainHookPrerouting, nftables.ChainPriorityFilter)
 	addSwitchRule(admission, tunnel)
