@@ -8,15 +8,16 @@
 
 Every return did shrink the ring, so it was a tail and no loop. Returns in each 10 s from 30 s after the load, with 50 hosts: 424, 104, 59, 28, 10, 6, 6, 5, 3, 3. The last eight of those intervals removed 2% of the ranges.
 
-**Fix.** A host whose own containers and reuse delays have not changed looks for fragments again only after a twelfth of the ring's ranges have. Further rounds therefore need large ones before them. A host that the fleet's rate limit has held back continues, and a ring of up to 128 ranges is exempt.
+**Fix.** A host whose own containers and reuse delays have not changed looks for fragments only if an eighth of the ring's ranges have changed since its last round. Further rounds therefore need large ones before them, and all hosts stop together. A host that the fleet's rate limit, a cut or a full site has held back continues, and a ring of up to 128 ranges is exempt.
 
-| Simulated | Last return after the load | Ranges at rest | CIDRs at rest |
-|---|---|---|---|
-| 50 hosts, 3 seeds, before | 100 to 130 s | 2,935; 2,974; 2,668 | 3,107; 3,164; 2,886 |
-| After | 50 to 70 s | 3,004; 3,020; 2,705 | 3,249; 3,278; 2,960 |
-| 200 hosts, before | 90 s | 9,021 | 9,697 |
-| After | 80 s | 9,030 | 9,743 |
+**Failed attempt.** At first the limit was a twelfth, and the changes added up over the rounds that a host had skipped. The hosts then resumed at different times, and 7 of 12 seeds still had returns after a minute.
 
-**Test.** `TestRingIsConstantAMinuteAfterUnevenLoad`. The minute is the test's own limit, and two of the seeds above exceed it.
+| Simulated, 50 hosts | Last return after the load | CIDRs at rest |
+|---|---|---|
+| Before, 3 seeds | 100 to 130 s | |
+| The first attempt, the same seeds | 50 to 70 s | 3% to 5% more |
+| The fix, 12 seeds | 35 to 55 s | Up to another 5% |
 
-**Cost.** Up to 5% more CIDRs at rest. A ring of 100,000 returnable fragments still needs 400 s at the fleet's limit of 250 a second. The large run was not repeated.
+**Test.** `TestRingIsConstantAMinuteAfterUnevenLoad`. The minute is the test's own limit.
+
+**Cost.** Up to about 10% more CIDRs at rest, until the next load. A ring of 100,000 returnable fragments still needs 400 s at the fleet's limit of 250 a second. The large run was not repeated.

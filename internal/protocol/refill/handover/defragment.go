@@ -28,9 +28,9 @@ const (
 	maxExportShareCount = 4
 	// recentReturnCount covers the rounds of a cycle in which two hosts exchange fragments.
 	recentReturnCount = 4 * maxBatchSize
-	// An idle host looks for fragments again once one in changeDivisor of the ring's ranges has changed. Each
-	// return can leave another host a fragment, and the last of those rounds would gain almost nothing.
-	changeDivisor = 12
+	// An idle host looks for fragments only if one in changeDivisor of the ring's ranges has changed since the last round.
+	// Each return can leave another host a fragment, and the last of those rounds would gain almost nothing.
+	changeDivisor = 8
 	// maxSmallRingSize is the range count up to which one return is worth a round.
 	maxSmallRingSize = 128
 )
@@ -67,9 +67,11 @@ type Defragmenter struct {
 	credit float64
 	// recentReturns holds up to recentReturnCount returns since the host's containers last changed.
 	recentReturns []pastReturn
-	// finishedUsage is that of the last round that has left no fragment for later, and changeCount counts the ring's changes since.
-	finishedUsage usage
-	changeCount   int
+	// isFinished means that the last round has left no fragment for later. lastUsage is that
+	// round's, and changeCount counts the ring's changes since.
+	isFinished  bool
+	lastUsage   usage
+	changeCount int
 }
 
 // usage holds the counts that a return changes on neither host.
@@ -139,12 +141,11 @@ func (d *Defragmenter) runRound(waitDuration time.Duration) {
 	counts, rangeCount := d.host.Allocator.Counts(), d.host.State.Ring().CountRanges()
 	current := usage{counts.Created, counts.Held, counts.Free - counts.Ready}
 	var fragments []fragment
-	if current != d.finishedUsage || rangeCount <= maxSmallRingSize || changeDivisor*d.changeCount >= rangeCount {
-		var isComplete bool
-		if fragments, isComplete = d.selectFragments(); isComplete && len(fragments) <= int(d.credit) {
-			d.finishedUsage, d.changeCount = current, 0
-		}
+	if !d.isFinished || current != d.lastUsage || rangeCount <= maxSmallRingSize || changeDivisor*d.changeCount >= rangeCount {
+		fragments, d.isFinished = d.selectFragments()
+		d.isFinished = d.isFinished && len(fragments) <= int(d.credit)
 	}
+	d.lastUsage, d.changeCount = current, 0
 	if len(fragments) == 0 {
 		d.credit = min(d.credit, 1)
 		return
