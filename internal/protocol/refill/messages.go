@@ -118,6 +118,11 @@ func (r result) decodeInventory() (inventory, error) {
 	return decodeInventory(r.Counts, r.Classes, r.Fallback)
 }
 
+// isDecline reports whether r, the first result of an order for count addresses, ends it without a donor or a lack of one.
+func (r result) isDecline(count int) bool {
+	return r.SettledCount >= count && r.Grant.IsEmpty() && !r.IsExhausted && !r.IsExport && !r.isFinal && r.Donor == 0
+}
+
 // hasProgress reports whether r settles, reopens or exports a part of its order, or has a grant.
 func (r result) hasProgress() bool {
 	return r.SettledCount > 0 || r.ExportCount > 0 || r.ReopenedCount > 0 || !r.Grant.IsEmpty()

@@ -455,6 +455,10 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	}
 	if !pending.isAnswered {
 		r.recordFirstResult(pending)
+		if answer.isDecline(pending.unsettledCount) && pending.matchmaker != r.topology.self {
+			r.handleDecline(pending)
+			return nil
+		}
 	}
 	if answer.ReopenedCount > 0 {
 		r.reopenOrder(pending, answer.ReopenedCount)
@@ -504,6 +508,17 @@ func (r *requester) handleResult(pending *sentOrder, answer result) error {
 	pending.isQueued = pending.isQueued || answer.IsExhausted
 	r.reconcileSpace()
 	return nil
+}
+
+// handleDecline treats a matchmaker that has not tried to fill declined like a silent one. One that is
+// leaving does so until its process ends, and the epoch without it may arrive later than the deadline.
+func (r *requester) handleDecline(declined *sentOrder) {
+	r.host.Counters.Increment("refill.requests_declined")
+	declined.unsettledCount = 0
+	r.endOrder(declined)
+	r.delayRetry(declined, false)
+	r.topology.matchmakerLinks.setState(declined.matchmaker, linkSilent)
+	r.reconcileSpace()
 }
 
 // reopenOrder relies on count addresses of a queued order as on those of a new one.

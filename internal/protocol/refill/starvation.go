@@ -21,6 +21,8 @@ type Starvation struct {
 	mutex sync.Mutex
 	// lostTime is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
 	lostTime, dueAt time.Duration
+	// idleLostTime is lostTime when no request last waited.
+	idleLostTime time.Duration
 	// mayHaveDonor is indexed by pool.
 	mayHaveDonor map[string]bool
 }
@@ -46,10 +48,11 @@ func (s *Starvation) MayHaveDonor(pool string) bool {
 // runHeartbeat repeats for as long as a request waits.
 func (r *Refill) runHeartbeat() {
 	s, now := r.Timeouts.Starvation, r.host.Now()
+	recentLostTime := s.MeasureLostTime() - s.idleLostTime
 	mayHaveDonor := make(map[string]bool, len(r.markets))
 	for _, current := range r.markets {
 		pool := current.host.Pool
-		if mayHaveDonor[pool] = !current.lacksDonor(); !mayHaveDonor[pool] && s.MayHaveDonor(pool) && current.waiters.countWaiters() > 0 {
+		if mayHaveDonor[pool] = !current.lacksDonor(recentLostTime); !mayHaveDonor[pool] && s.MayHaveDonor(pool) && current.waiters.countWaiters() > 0 {
 			current.waiters.nextTimeoutAt = now
 			current.scheduleUpdate()
 		}
@@ -60,17 +63,22 @@ func (r *Refill) runHeartbeat() {
 	if r.HasWaitingRequests() {
 		s.dueAt = now + heartbeatInterval
 		s.task.Reschedule(heartbeatInterval)
+	} else {
+		s.idleLostTime = s.lostTime
 	}
 }
 
 // lacksDonor reports whether the host reaches no peer, a last resort has found no address, or the totals
 // show under one free address per host. So full a fleet still fills orders, from what containers release.
-func (m *market) lacksDonor() bool {
+func (m *market) lacksDonor(recentLostTime time.Duration) bool {
 	total := m.demand.sites.sumInventories()
 	// A matchmaker that has just started sends the totals of a few hosts.
 	isRepresentative := total.HostCount > 0 && (m.pool != nil || total.HostCount >= m.topology.countActive(m.topology.domain))
 	// A host that replaces its silent matchmakers asks only its neighbors.
 	linked := m.topology.matchmakerLinks.listLinked()
 	isConclusive := m.requester.refusedBy != m.topology.self || len(linked) == 0 || slices.Contains(linked, m.topology.self)
-	return (isRepresentative && total.computeMeanFree() < 1) || (isConclusive && m.requester.hasNoSource()) || m.timeouts.isIsolated()
+	// The handshakes of a starved host may need longer than the silence that isIsolated requires.
+	silence := m.host.Now() - max(m.timeouts.startedAt, m.timeouts.contactAt)
+	isIsolated := m.timeouts.isIsolated() && (m.host.CountMembers() == 1 || silence-recentLostTime >= RequestTimeout)
+	return (isRepresentative && total.computeMeanFree() < 1) || (isConclusive && m.requester.hasNoSource()) || isIsolated
 }

@@ -94,6 +94,23 @@ func TestStarvedHostWhoseOrdersAreLostRefusesOnTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "N658", violation, "the refusal took")
 }
 
+// N564: the refusal is due 1.45 s after the request, and nothing shows before then that a stall will follow.
+func TestRefusalIsOnTimeAlthoughAStallCoversItsDeadline(t *testing.T) {
+	t.Parallel()
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/26", AllowsLateReplies: true}, 4)
+	fillEvenly(t, cluster)
+	host, startTime := cluster.Hosts[0], cluster.Now()
+	start := host.AllocateNext()
+	cluster.RunFor(800 * time.Millisecond)
+	host.Stall(1500 * time.Millisecond)
+	require.ErrorIs(t, start.Wait().Err, allocator.ErrNoSpace)
+	var violation error
+	if latency := cluster.Now() - startTime; latency > simulator.ReplyTimeout {
+		violation = fmt.Errorf("the refusal took %v", latency)
+	}
+	knownbug.ExpectFailure(t, "N564", violation, "the refusal took")
+}
+
 // The second part of the order is collected while the quorum write of the first is pending.
 func TestStarvedMatchmakerDropsNoQueuedExport(t *testing.T) {
 	t.Parallel()
