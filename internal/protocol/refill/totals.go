@@ -190,6 +190,10 @@ func (e *totalsExchange) storeReport(described scope, node hostid.Node, current 
 		table.removeSource(node)
 		return
 	}
+	if !e.isLinked(node) && !slices.Contains(e.host.ListActiveNodes(current.Domain), node) {
+		// The report has outlasted its sender's link and row, whose end would have removed the source.
+		return
+	}
 	known := table.findSource(node)
 	isFirst := known == nil || !known.isReporting()
 	table.storeInventory(node, current)
