@@ -22,10 +22,26 @@ For 1.5 s after the resume no core was idle. Hosts without a fault took 55% of t
 | **Wait unless the host knows that it lacks a donor (chosen)** | No refusal in those simulations. It needs no arithmetic on deadlines. |
 | Also wait on a host that is not starved, while donors answer | Not built. After a cut or a lost quorum, matchmakers accept orders from outdated reports for a second and more. So ordinary faults would break the limit of 2 s. |
 | Hold every caller's request | The CNI plugin gives up after 1.95 s, because a paused daemon must not block it. So a caller with a send time gets `grant_pending` and repeats its request, as after a reboot. |
-| No burst of waves on a saturated fleet | Waves took about 8% of the samples. The runs could not show a gain, and every busy fleet's first records would take 1 s instead of 0.1 s. Not kept. |
+| No burst of waves on a saturated fleet | Waves took about 8% of the samples. Our runs could not show a gain, and every busy fleet's first records would take 1 s instead of 0.1 s. Not kept. |
 | A late host sends its reports and totals less often | They are a third of the messages, and their number did not fall. Not kept. |
 
 **Wrong guesses.** We first took the totals' available count as the sign of a shortage, but totals omit it. We then believed any totals, but a matchmaker that has just booted sends those of two hosts. And a host that replaces its silent matchmakers finds no address among its neighbors, which proves nothing.
+
+## Result
+
+`mass-failure` with 1,800 daemons on a quiet machine with 32 cores, alternately, on the fresh seeds 904021 to 904023. Both ran under [the new checker](honest-refusal-checker.md). 7fbf2212 also has all other changes since 6a547762, after which 1a9b86d6 had still refused 422 to 1,466 starts on another seed.
+
+| | 6a547762 | 7fbf2212 |
+|---|---|---|
+| Refusals, all beside about 30,000 free addresses | 3,226; 976; 1,621 | **0; 0; 0** |
+| Slowest refusal, s | 2.9; 1.9; 3.2 | |
+| Starts that were served after over 2 s | 286; 0; 128 | 0; 22; **474** |
+| A start that waited for a peer: median, s | 1.41; 1.33; 1.31 | 0.93; 0.63; 1.25 |
+| The same, p99 | 2.9; 1.9; 2.2 | 1.9; 2.0; 2.2 |
+| CPU per daemon, % of a core | 0.74; 0.67; 0.68 | 0.71; 0.67; 0.75 |
+| The machine waited for its processors, s | 146; 21; 27 | 9; 5; 24 |
+
+The testbed states no send time, so these runs do not use `grant_pending`. On 8 shared cores, `waves-75` with 450 daemons and `depots` with 140 refused nothing, in one run each.
 
 ## Costs
 

@@ -19,6 +19,6 @@
 
 A restarted host now [orders without a link](../first-grant-after-a-pause.md). We also tried to dial no gossip link for 1.4 s while its starts wait. With 1% of a core, 2 of 12 simulated seeds then had refusals instead of 6, and with 0.5% all 12 still did. Real daemons were not measured, so that was not kept.
 
-**Fix of the second cause.** The handshakes still come first, but the time that they take [no longer counts toward the deadline](../starved-deadline.md). With 0.5% of a core, all starts of the simulated burst are served, after about 4 s.
+**Fix of the second cause.** The handshakes still come first, but the time that they take [no longer counts toward the deadline](../starved-deadline.md). With 0.5% of a core, all starts of the simulated burst are served, after about 4 s. The host also takes only the time in which it has run as proof that it reaches no peer.
 
 **Tests.** `TestScanDumpsLinksOnlyWhileATapMayExist`. `TestBurstAfterARestartOnSaturatedHostsIsServed` had 100 refusals before.

@@ -1,13 +1,19 @@
-# N564: refusals in a full block take up to 4.3 s on starved machines (open, not reproduced)
+# N564: refusals in a full block take up to 4.3 s on starved machines (open)
 
 **Found by.** A model that ran `release-check` with 1,800 daemons of commit 6a547762 on 36 machines.
 
 **Symptom.** 125 refusals took 2 to 4.3 s, against the promised 2 s. All came from two virtual machines that were losing 36% and 86% of their time to steal.
 
-**Cause.** Not traced. A daemon that does not run cannot answer, and [N181](n181-pause-extends-deadline.md) lets a pause extend the deadline. Either could explain it.
+**Reproduction.** Four real daemons filled a /26. Signals let one of them run for a seventh of the time, while it got 60 requests without a send time.
 
-**Tried.** No reproduction was run. A simulated pause would show N181, without proving that this is the same bug.
+| Stopped; running, ms | Slowest refusal, s | Over 2 s |
+|---|---|---|
+| 60; 10 | 1.53 | 0 |
+| 600; 100 | 2.04 | 4 |
+| 1,500; 250 | 3.25 | 48 |
 
-**Next.** Run a full block with the daemon in a cgroup that has a seventh of a processor. Compare each late refusal with the time for which the daemon was runnable.
+**Cause.** The length of each stall matters, and not the share of time. A refusal is due after 1.45 s, so a stall of over 0.55 s from that moment makes it late. A request that arrives during a stall of over 1.1 s also gets too long a deadline, which is [N181](n181-pause-extends-deadline.md).
 
-**Test.** None.
+**Why it stays open.** A process that does not run cannot answer, and it does not know that a stall will follow. Only an earlier refusal would leave more slack. To survive every stall of 1.5 s it would have to come within 0.5 s, before a search has asked the fleet, which is the failed attempt of N181. The CNI plugin has its own timeout of 1.95 s.
+
+**Test.** `TestRefusalIsOnTimeAlthoughAStallCoversItsDeadline` is the expected failure. `TestStarvedHostWithoutADonorRefusesOnTime` shows that a host with a tenth of a core, in stalls of 90 ms, refuses on time.

@@ -11,3 +11,5 @@
 **Test.** `TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddresses`. Without the fix, 2,290 addresses are pending, against a limit of 143. `TestBurstOfASuspendedHostWaitsForOneQuorumWrite` shows that the gain remains.
 
 **Cost.** The first burst from another site waits for a trial batch again, as in 6a547762. A suspended host that bursts within seconds of its own site's loss of quorum can still strand what it orders: 672 of 2,861 free addresses in the expected failure `TestSiteThatHasJustLostItsQuorumKeepsItsFreeAddressesBesideASuspendedHost`. That remainder is open.
+
+**Attempt at the remainder.** Without the exception for suspended hosts, that test passes. But their first burst then waits for two quorum writes in a row, which fails `TestBurstOfASuspendedHostWaitsForOneQuorumWrite`, and which took up to 1 s in the traced mass failures. A fix for both needs fresh evidence of the quorum, such as a probe of the voters while the donors answer. That was not built.
