@@ -9,6 +9,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/refill/transfer"
 )
 
@@ -78,7 +79,12 @@ func (r *reporter) updateRecipients(reconnected hostid.Node) {
 	}
 }
 
-func (r *reporter) withdrawReport(node hostid.Node) { r.sendReport(node, inventory{}) }
+func (r *reporter) withdrawReport(node hostid.Node) {
+	// Without the hierarchy no host has a parent, and commit 4c224661 drops such a report as malformed.
+	if r.scope != scopeChild || r.host.State.Supports(replica.FeatureMatchmakerHierarchy) {
+		r.sendReport(node, inventory{})
+	}
+}
 
 func (r *reporter) repeatFirstReports() {
 	r.repeatCount++
