@@ -64,3 +64,17 @@ func TestGrantForAWaitingRequestWaitsForNoSyncOfAMatchmaker(t *testing.T) {
 		require.Zero(t, startBurstOnSlowDisks(cluster, 350*time.Millisecond), "seed %d", seed)
 	}
 }
+
+// The matchmakers answer until their first write, so the spoke neither finds them silent nor searches.
+func TestSpokeGetsAddressesWhileAllMatchmakersOfItsHubHaveHungDisks(t *testing.T) {
+	cluster, matchmakers, _ := startWithMatchmakers(t, "10.32.0.0/22", 9, 3, 3)
+	for _, hung := range matchmakers {
+		hung.HangDisk()
+	}
+	spoke := cluster.Hosts[9:12]
+	var violation error
+	if startCount := int(3*computeMeanFree(spoke)) + 32; spoke[0].AllocateMany(startCount) < startCount {
+		violation = fmt.Errorf("starts were refused beside %.0f free addresses per host of site c", computeMeanFree(cluster.Hosts[12:]))
+	}
+	knownbug.ExpectFailure(t, "N662", violation, "starts were refused beside")
+}

@@ -1,10 +1,13 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
@@ -41,5 +44,44 @@ func TestCutOffDepotCanAllocateMostOfAnEvenShare(t *testing.T) {
 			}
 		}
 		knownbug.ExpectFailure(t, "N567", violation, "ran out at")
+	})
+}
+
+// The depots run out during a cut, and their starts continue. A dial crosses a healed cut within about a second.
+func TestReconnectedDepotServesItsStarts(t *testing.T) {
+	const interval, reconnectTime = 200 * time.Millisecond, 1400 * time.Millisecond
+	runScript(t, simulator.Options{CIDR: "10.32.0.0/19", IsLarge: true, InterSiteDelay: 20 * time.Millisecond}, func(s *script) {
+		hubHosts := slices.Concat(s.AddHosts("a", 15), s.AddHosts("b", 15), s.AddHosts("c", 12))
+		var depots [][]*host
+		for index := range 12 {
+			site := fmt.Sprintf("depot%03d", index)
+			s.Network.AddDepot(site, depotKilobitsPerSecond)
+			depots = append(depots, s.AddHosts(site, 2))
+		}
+		s.Bootstrap()
+		s.RunFor(settleTime)
+		depots = depots[:6]
+		for _, depot := range depots {
+			s.Isolate(depot...)
+			depot[0].AllocateMany(400)
+		}
+		startContainers := func(duration time.Duration) (calls []*simulator.Call[block.Offset]) {
+			for range duration / interval {
+				hubHosts[s.Random.IntN(len(hubHosts))].AllocateNext()
+				for _, depot := range depots {
+					calls = append(calls, depot[s.Random.IntN(len(depot))].AllocateNext())
+				}
+				s.RunFor(interval)
+			}
+			return calls
+		}
+		startContainers(30 * time.Second)
+		s.Heal()
+		startContainers(reconnectTime)
+		var violation error
+		for _, call := range startContainers(4 * time.Second) {
+			violation = cmp.Or(violation, call.Wait().Err)
+		}
+		knownbug.ExpectFailure(t, "N567", violation, "the host has no free address")
 	})
 }
