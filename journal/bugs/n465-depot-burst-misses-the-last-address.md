@@ -1,4 +1,4 @@
-# N465: a depot's burst for every free address misses the last one
+# N465: a depot's burst for every free address misses the last one (partly fixed)
 
 **Found by.** A model, in the simulator, when a [change of timing](../mass-join.md#rejected) made `TestDepotTakesAddressesFromOtherDepots` fail.
 
@@ -21,8 +21,8 @@
 
 **Rejected.** Debiting the other roots until their next report had 2% at 100 ms, but after a lost order no report need come. A last resort for the requests that no pending export covers changed nothing beyond the noise.
 
-**Test.** `TestBurstOnADepotGetsEveryFreeAddress`, on 32 seeds.
+**Tests.** `TestBurstOnADepotGetsEveryFreeAddress` runs 32 seeds at 80 ms, and fails without the fix. `TestBurstOnADistantDepotGetsEveryFreeAddress` is an expected failure at 120 ms.
 
-**Limit.** An export from one depot to another crosses thin links for the order, the quorum write and the grant, and a first export is only a trial batch. At 100 ms one such burst in six still misses its last addresses, and at 120 ms one in three.
+**What remains.** At 80 ms, 2 of 1,000 seeds still miss two addresses; we did not trace those. An export from one depot to another crosses thin links for the order, the quorum write and the grant, and a first export is only a trial batch. At 100 ms one such burst in six still misses its last addresses, and at 120 ms one in three.
 
 **Cost.** An idle donor can lose its last four addresses to one order instead of three.

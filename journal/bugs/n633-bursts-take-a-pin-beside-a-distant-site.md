@@ -15,6 +15,6 @@
 - Reports count the pinned addresses separately, and a last resort takes all others first. It had drawn among all, so a pin could precede the surplus that another host had just received.
 - A last resort that another site refuses late says that the pins were spared. Its recipient had otherwise taken its own pin at the deadline: the last 5 of the 1,000 seeds.
 
-**Test.** `TestTwoBurstsLeavePinnedAddressesOnEverySeed`, on 100 seeds. None of 1,000 fails.
+**Test.** `TestTwoBurstsLeavePinnedAddressesOnEverySeed`, on 100 seeds, which fail without the fix. None of 1,000 fails.
 
 **Cost.** While an export is on its way to the site, a start that only a pin could serve is refused instead. Two optional fields in reports.
