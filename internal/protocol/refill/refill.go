@@ -167,6 +167,7 @@ func (r *Refill) handleUpdate() {
 		r.markets[0].handleTopologyChange(0)
 	}
 	r.defragmenter.ScheduleRound()
+	r.publishIdleState()
 }
 
 func (r *Refill) handleReplicaChange(change replica.Change) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ringlet/internal/core/block"
 	"ringlet/internal/core/env"
 )
 
@@ -38,7 +39,7 @@ func (s *Starvation) MeasureLostTime() time.Duration {
 	return s.lostTime + max(0, s.loop.Now()-s.dueAt)
 }
 
-// MayHaveDonor reports whether, at the last heartbeat, nothing showed that the host lacks a donor of pool.
+// MayHaveDonor reports whether, when the event loop last checked, nothing showed that the host lacks a donor of pool.
 func (s *Starvation) MayHaveDonor(pool string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -65,6 +66,16 @@ func (r *Refill) runHeartbeat() {
 		s.task.Reschedule(heartbeatInterval)
 	} else {
 		s.idleLostTime = s.lostTime
+	}
+}
+
+// publishIdleState keeps MayHaveDonor current for the default pool while no heartbeat runs. A late event loop may not reach the next request.
+func (r *Refill) publishIdleState() {
+	if s := r.Timeouts.Starvation; !s.task.IsScheduled() {
+		mayHaveDonor := !r.markets[0].lacksDonor(0)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.mayHaveDonor[block.DefaultPool] = mayHaveDonor
 	}
 }
 

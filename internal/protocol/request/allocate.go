@@ -137,7 +137,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	var refusal error
 	var predictedRefusal atomic.Pointer[error]
 	// A late event loop has the requests that have timed out at the head of its queue. Their rollbacks would gate a whole grant.
-	var hasTimedOut atomic.Bool
+	var hasTimedOut, isEnqueued atomic.Bool
 	queued.Guard = func(assign refill.Assignment) (allocator.Allocation, error) {
 		if hasTimedOut.Load() {
 			return allocator.Allocation{}, ErrLoopTimeout
@@ -147,6 +147,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	p.driver.Await(max(queued.Deadline, queued.StarvedDeadline), func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
+		isEnqueued.Store(true)
 		queued.Done = func(assigned allocator.Allocation, err error) {
 			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return p.explainShortage(err) })
 			p.rollback.endRequest(c.ID, assigned, false)
@@ -160,6 +161,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		switch {
 		case errors.Is(err, ErrLoopTimeout):
 			hasTimedOut.Store(true)
+			c.starved.wasSkipped = !isEnqueued.Load()
 			if predicted := predictedRefusal.Load(); predicted != nil {
 				err = fmt.Errorf("%w. That may be outdated, because %w", *predicted, err)
 			} else {

@@ -26,6 +26,8 @@ type starvedWait struct {
 	// lostTimeOrigin is refill.Starvation.MeasureLostTime at the start of that wait, less the time that was lost before.
 	lostTimeOrigin time.Duration
 	hasBegun       bool
+	// wasSkipped means that the event loop did not reach the request before its deadline, and so measured nothing.
+	wasSkipped bool
 }
 
 func (p *Path) getStarvation() *refill.Starvation { return p.node.Refill.Timeouts.Starvation }
@@ -41,7 +43,7 @@ func (c *allocationCall) beginStarvedWait() {
 }
 
 func (c *allocationCall) isStarved() bool {
-	return c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= minLostTime
+	return c.starved.wasSkipped || (c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= minLostTime)
 }
 
 // mayOutlastDeadline reports whether the host is starved, and may have a donor of addresses that the request accepts.

@@ -55,3 +55,18 @@ func TestRequestThatOutlastsItsDeadlineKeepsTimeForItsSync(t *testing.T) {
 	f.endAllSyncs()
 	require.Equal(t, newSuccess("web"), outcome)
 }
+
+// The event loop skips a request whose deadline has passed, so it may never learn that any waits.
+func TestRequestThatTheEventLoopHasNotSeenOutlastsItsDeadline(t *testing.T) {
+	f := newFixture(t)
+	host := f.hosts[0]
+	f.cluster.InterceptMessage = func(*simulator.Message) {}
+	host.AllocateMany(refilltest.CountFree(host))
+	f.isLoopBlocked = true
+	outcome := f.startAllocation(request.Allocation{ID: "web"})
+	f.cluster.RunFor(f.waits[0].deadline - f.Now())
+	f.waits[0].done(request.ErrLoopTimeout)
+	require.False(t, outcome.IsDone, "the request ended with %v", outcome.Err)
+	f.waits[1].done(request.ErrLoopTimeout)
+	require.ErrorIs(t, outcome.Err, request.ErrLoopTimeout)
+}
