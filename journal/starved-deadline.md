@@ -43,8 +43,10 @@ For 1.5 s after the resume no core was idle. Hosts without a fault took 55% of t
 
 The testbed states no send time, so these runs do not use `grant_pending`. On 8 shared cores, `waves-75` with 450 daemons and `depots` with 140 refused nothing, in one run each.
 
+**With 90 daemons per core** instead of 56, that rule still refused 215 starts in the compressed warm-up. Those hosts' event loops were so late that they skipped every request, and so measured nothing. Such a request now counts as starved, and the host publishes whether it lacks a donor also while no request waits. One further run then had no needless refusal, but served 3,208 starts after over 2 s, with a p99 of 6.9 s among those that waited for a peer. Its rebooted hosts answered 32 starts with `verification_pending`, which the plugin repeats. The run ended 1 s after its trace, before 12 of 25 reclaims.
+
 ## Costs
 
 - A start that was refused after 1.5 s is now served late. The plugin still gives up if the daemon does not even send `grant_pending` within 1.95 s.
 - A starved host beside silent matchmakers refuses late: [N658](bugs/n658-starved-host-refuses-late.md).
-- A host with a waiting request wakes every 50 ms. The path of a local start has no new work but one comparison.
+- A host with a waiting request wakes every 50 ms. The path of a local start has no new work, but each update of the host's demand also checks its totals and links.

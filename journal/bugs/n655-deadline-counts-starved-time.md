@@ -8,4 +8,4 @@
 
 **Fix.** Such a request waits on, unless the host knows that it lacks a donor. [The design](../starved-deadline.md) has the traces, the failed attempts and the costs.
 
-**Tests.** `TestOnlyAStarvedHostWaitsForAGrantBeyondItsDeadline`, `TestStarvedHostWithoutADonorRefusesOnTime`, `TestRequestThatOutlastsItsDeadlineKeepsTimeForItsSync`, `TestStarvedHostAsksACallerWithASendTimeToRepeatItsRequest`, `TestAddRepeatsARequestWhoseGrantIsPending` and `TestAllocationIsRepeatedOnlyWhileItsGrantIsPending`.
+**Tests.** `TestOnlyAStarvedHostWaitsForAGrantBeyondItsDeadline`, `TestStarvedHostWithoutADonorRefusesOnTime`, `TestRequestThatOutlastsItsDeadlineKeepsTimeForItsSync`, `TestRequestThatTheEventLoopHasNotSeenOutlastsItsDeadline`, `TestStarvedHostAsksACallerWithASendTimeToRepeatItsRequest`, `TestAddRepeatsARequestWhoseGrantIsPending` and `TestAllocationIsRepeatedOnlyWhileItsGrantIsPending`.
