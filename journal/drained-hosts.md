@@ -10,7 +10,7 @@ Four bugs had one cause: a drain was a flag in the memory of one host's refill p
 | A flood, as for endpoints | A host that misses it, or joins later, does not know. |
 | `IsLeaving` in the answer, and a list of nodes in an extension of the epoch (chosen) | An older coordinator obeys `IsLeaving` for votes and takeovers, and passes the list on unchanged. No cluster version is needed. |
 
-A host cannot request rounds until the list is right, because an older coordinator never corrects it. It requests them until the epoch after the first poll that it has answered with the new state. The list is therefore only advice, and no vote depends on it.
+A host cannot request rounds until the list is right, because an older coordinator never corrects it. It requests them until the epoch after the first poll that it has answered with the new state. So no vote depends on the list. A rebooted host uses it to [count its witnesses](bugs/n671-drains-leave-too-few-witnesses.md).
 
 ## When the command may return
 
@@ -20,7 +20,7 @@ A host cannot request rounds until the list is right, because an older coordinat
 
 | Case | Options |
 |---|---|
-| Two voters remain | A drained third voter would tolerate one more failure, and the majority would still be two. But two borrowed voters of different domains could each see the other as undrained, and both return. So a drained host never pads the set. |
+| Two voters remain | A drained third voter would tolerate one more failure, and the majority would still be two. But two borrowed voters of different domains could each see the other as undrained, and both return. So at first no drained host padded the set, which was [N668](bugs/n668-drain-ends-failure-tolerance.md). The epoch now names the one that does. |
 | Every host is drained, as when Karpenter taints all nodes before it starts their replacements | The rule of `leave` keeps one voter, whose termination would end the cluster. Making all drained hosts voters would include those whose commands have succeeded. So the current voters stay, and their commands fail until a host joins. |
 | Every host of one site is drained | The site borrows three voters, so all its hosts can be terminated. Its free addresses stay, because a drain exports nothing. |
 

@@ -90,7 +90,7 @@ var nextSteps = map[Cause]string{
 	CauseConflictingRecords:  "run `ringlet check`, stop any duplicate, then run `ringlet clear-conflicts` on this host",
 	CauseVersionNotRaised:    "once every host is upgraded, run `ringlet cluster-version raise`",
 	CauseHostAlive:           "to remove it, run `ringlet leave` on it",
-	CauseVotersSilent:        "retry if they are overloaded, restore connectivity to that site, or run `ringlet recover --inventory-command PROGRAM` if those voters are gone for good",
+	CauseVotersSilent:        "retry if they are overloaded, restore connectivity to that site, see `ringlet status` on a voter that has rebooted, or run `ringlet recover --inventory-command PROGRAM` if those voters are gone for good",
 	CauseDomainFrozen:        "run `ringlet recover --inventory-command PROGRAM`",
 	CauseDomainClosed:        "its space is locked until `ringlet recover --inventory-command PROGRAM` has succeeded",
 	CauseVoterRebooted:       "start one of them, or run `ringlet recover --inventory-command PROGRAM` if all are gone for good",

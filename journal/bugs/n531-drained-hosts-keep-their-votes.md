@@ -10,4 +10,4 @@
 
 **Tests.** `TestSiteKeepsItsQuorumWhenDrainedHostsAreTerminatedTogether`, and `membership/drain_test.go`, which destroys each host at the instant at which its command succeeds. A sixth of the campaign's schedules without slow hosts do the same, and may not use `recover` for it.
 
-**Cost.** A drain causes up to two rounds in each domain in which the host votes, and its end one. Fewer hosts vote: a cluster of three with one drained host tolerates no failure of the other two. A site whose hosts are all drained borrows all its voters, so it has no quorum in a split.
+**Cost.** A drain causes up to two rounds in each domain in which the host votes, and its end one. Fewer hosts vote, which caused [N667](n667-only-undrained-host-reboots.md), [N668](n668-drain-ends-failure-tolerance.md) and [N671](n671-drains-leave-too-few-witnesses.md). A site whose hosts are all drained borrows all its voters, so it has no quorum in a split.

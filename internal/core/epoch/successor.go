@@ -27,6 +27,7 @@ func (e *Epoch) ComputeNext(poll *PollResult) *Epoch {
 	next.recordLeaves(e, poll)
 	next.recordUninspected(poll)
 	next.recordDrained(poll)
+	next.recordSpareVoter(poll)
 	return next
 }
 

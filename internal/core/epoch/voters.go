@@ -150,7 +150,7 @@ func (e *Epoch) selectVoters(polled *Epoch, poll *PollResult) Voters {
 	lenders := slices.DeleteFunc(slices.Clone(poll.Lenders), func(id hostid.ID) bool { return !slices.Contains(borrowable, id) })
 	retainedLenders := slices.DeleteFunc(slices.Clone(lenders), func(id hostid.ID) bool { return !slices.Contains(retained, id) })
 	voters = voters.PadToMinimum(retainedLenders).PadToMinimum(lenders).PadToMinimum(retained).PadToMinimum(borrowable)
-	if len(voters) == 0 {
+	if voters = e.padWithSpareVoter(voters, responding, polled, poll); len(voters) == 0 {
 		voters = e.selectDrainedVoters(polled, poll)
 	}
 	switch {

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"ringlet/internal/core/epoch"
@@ -30,6 +31,7 @@ func (m *Membership) SetDrainSource(source DrainSource) {
 	}
 	if identity.isDrained() != (source != NotDrained) {
 		identity.DrainRecordedEpoch = identity.AnsweredEpoch + 2
+		identity.OffersBeforeDrain = maps.Clone(identity.OfferedEpochs)
 	}
 	identity.DrainSource = source
 	identity.saveIdentity()
@@ -38,7 +40,7 @@ func (m *Membership) SetDrainSource(source DrainSource) {
 
 // ExplainRemainingVote says why the termination of the drained host could cost a domain a vote. It is empty if it cannot.
 func (m *Membership) ExplainRemainingVote() string {
-	epochs := m.leaver.listVotingEpochs()
+	epochs := slices.DeleteFunc(m.leaver.listVotingEpochs(), m.identity.hasOnlySpareVote)
 	for _, newest := range m.replica.Epochs() {
 		// The successor of the last epoch under which the host has answered without the drain may make it a voter.
 		mayBeSelected := newest.Domain == m.Self().Domain && newest.Number+1 < m.identity.DrainRecordedEpoch
@@ -54,11 +56,22 @@ func (m *Membership) ExplainRemainingVote() string {
 	case !m.hasUndrainedPeer():
 		return fmt.Sprintf("it is a voter of site %q, and every other active host is drained too", epochs[0].Site)
 	default:
-		return fmt.Sprintf("no round has replaced it as a voter of site %q yet", epochs[0].Site)
+		return fmt.Sprintf("no round has replaced it as a voter of site %q yet, which needs a reachable host that is not drained", epochs[0].Site)
 	}
 }
 
 func (k *identityKeeper) isDrained() bool { return k.DrainSource != NotDrained }
+
+// hasOnlySpareVote reports whether the host votes in newest, but neither its polls nor a successor that follows from an earlier offer need that.
+func (k *identityKeeper) hasOnlySpareVote(newest *epoch.Epoch) bool {
+	return newest.IsSpareVoter(k.self.Node) && !newest.PreviousVoters.Contains(k.self.Node) &&
+		k.OffersBeforeDrain[newest.Domain] < newest.Number && len(k.listProxiedVotes(newest.Domain)) == 0
+}
+
+// isRetainedVoter reports whether a round has had the host's drain, and has found no host to take over its vote in newest.
+func (k *identityKeeper) isRetainedVoter(newest *epoch.Epoch) bool {
+	return k.isDrained() && !k.isLeaving && newest.Number >= k.DrainRecordedEpoch && newest.Voters.Contains(k.self.Node) && newest.ListDrainedNodes().Contains(k.self.Node)
+}
 
 // hasUndrainedPeer reports whether another active host, of any domain, could take over a vote.
 func (p *process) hasUndrainedPeer() bool {
@@ -70,5 +83,5 @@ func (k *identityKeeper) needsDrainRound(newest *epoch.Epoch) bool {
 	if newest.Number < k.DrainRecordedEpoch && newest.HasState(k.getAdmittedID(), epoch.Active) {
 		return true
 	}
-	return k.isDrained() && k.mayBeVoter(newest) && k.hasUndrainedPeer() && !newest.IsObsolete(k.replica.Epochs(), k.replica.Ring(), k.self.Node)
+	return k.isDrained() && k.mayBeVoter(newest) && !k.hasOnlySpareVote(newest) && k.hasUndrainedPeer() && !newest.IsObsolete(k.replica.Epochs(), k.replica.Ring(), k.self.Node)
 }

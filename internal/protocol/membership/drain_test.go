@@ -190,3 +190,60 @@ func TestCanceledDrainInAnotherSiteReplacesTheDrainedVoters(t *testing.T) {
 	cluster.RunFor(10 * time.Second)
 	require.Equal(t, epoch.Voters{sites[1][0].ID()}, getEpoch(sites[0][0]).Voters)
 }
+
+func TestDrainOfOneHostLeavesTheFailuresThatASiteTolerates(t *testing.T) {
+	for _, siteSizes := range [][]int{{3}, {5}, {1, 1, 1}} {
+		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
+			t.Parallel()
+			cluster, _ := simulator.NewBootstrapped(t, simulator.Options{HasFenceHook: true}, siteSizes...)
+			survivor, drained, failed := cluster.Hosts[0], cluster.Hosts[1], cluster.Hosts[2:2+len(cluster.Hosts)/2]
+			drained.RequestDrain(api.DrainRequest{})
+			require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+			require.Empty(t, getRemainingVote(drained))
+			cluster.SetSeeds(survivor)
+			require.NoError(t, survivor.Reclaim(true, simulator.DestroyHosts(failed...)...).Wait().Err)
+			requireJoinAndReclaim(t, cluster, "a")
+		})
+	}
+}
+
+// The first drain has succeeded on a host that still votes.
+func TestSpareVoterCanBeTerminatedAfterFurtherDrains(t *testing.T) {
+	for _, drainedCount := range []int{1, 2} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+		spare := sites[0][0]
+		requireDrained(t, cluster, spare)
+		require.True(t, getEpoch(spare).IsSpareVoter(spare.ID().Node))
+		for _, host := range sites[0][1 : 1+drainedCount] {
+			host.RequestDrain(api.DrainRequest{})
+		}
+		require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+		require.False(t, getEpoch(spare).IsRecentVoter(spare.ID().Node))
+	}
+}
+
+func TestLeaveGivesNoVoteToAHostWhoseDrainHasSucceeded(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	requireDrained(t, cluster, sites[0][:2]...)
+	last := sites[0][2]
+	leave := last.Leave()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool {
+		require.Equal(t, epoch.Voters{last.ID()}, getEpoch(last).Voters)
+		return !leave.IsRunning()
+	}))
+	require.ErrorContains(t, leave.Err, "not leaving or drained")
+}
+
+func TestFullyDrainedSiteSlowsItsRoundsDuringASplit(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	cluster.IsolateSite("a")
+	for _, host := range sites[0] {
+		host.RequestDrain(api.DrainRequest{})
+	}
+	cluster.RunFor(2 * time.Minute)
+	firstNumber := getEpoch(sites[0][0]).Number
+	cluster.RunFor(2 * time.Minute)
+	require.LessOrEqual(t, getEpoch(sites[0][0]).Number-firstNumber, uint32(12))
+	cluster.Heal()
+	require.True(t, cluster.PollUntil(drainTimeout, func() bool { return getRemainingVote(sites[0][0]) == "" }))
+}

@@ -54,6 +54,8 @@ type identityRecord struct {
 	DrainSource DrainSource `cbor:"22,keyasint,omitempty"`
 	// DrainRecordedEpoch is the first epoch that cannot follow from an answer before the latest start or end of a drain.
 	DrainRecordedEpoch uint32 `cbor:"23,keyasint,omitempty"`
+	// OffersBeforeDrain is OfferedEpochs at the latest start or end of a drain.
+	OffersBeforeDrain map[hostid.Domain]uint32 `cbor:"25,keyasint,omitempty"`
 	// Delegations holds the votes for which this host is the proxy. Once it has left, it passes them on, with its own.
 	Delegations []*delegatedVote `cbor:"24,keyasint,omitempty"`
 }

@@ -173,6 +173,8 @@ func (l *leaver) awaitReplacement(drain Drain, done func(error)) {
 			l.publishLeave(done)
 		case l.isLastHost():
 			l.refuseLeave(ErrLastHost, done)
+		case len(voting) > 0 && !l.hasUndrainedPeer():
+			l.refuseLeave(fmt.Errorf("its vote in site %q needs a host that is not leaving or drained; add a host, or cancel a drain", voting[0].Site), done)
 		case len(voting) > 0:
 			l.refuseLeave(fmt.Errorf("no host replaced it as a voter of site %q within %s; check that other hosts are reachable, and retry",
 				voting[0].Site, leaveTimeout), done)

@@ -113,6 +113,8 @@ func (n *notifier) resetNotices(isUnchanged bool) {
 		// One epoch can make hundreds of joiners abandon an identity. Their answers
 		// carry the evidence, so they send a notice only if the rounds have stopped.
 		n.retry.Reschedule(abandonedNoticeDelay + n.environment.DrawDelay(abandonedNoticeDelay))
+	case isUnchanged && len(message.Evidence)+len(message.ProxiedVoters) == 0 && n.identity.isRetainedVoter(newest):
+		n.retry.Reschedule(n.environment.AddJitter(requestBackoff.ComputeDelay(n.retry.attemptCount)))
 	case !isUnchanged || !n.retry.IsScheduled():
 		n.retry.restartWithin(0)
 	}

@@ -176,7 +176,7 @@ func (s *scheduler) hasReclaimableRange() bool {
 }
 
 // canImproveVoters reports whether fewer than three voters are active in their own domains and not drained, while
-// such a host exists that is not a voter. Any such host can replace a drained voter.
+// such a host exists that is not a voter. Any such host can replace a drained voter, except the spare one.
 func (s *scheduler) canImproveVoters() bool {
 	voters := s.getNewestEpoch().Voters
 	undrainedCount, hasDrainedVoter := 0, false
@@ -184,7 +184,7 @@ func (s *scheduler) canImproveVoters() bool {
 		switch voterEpoch := s.replica.Epoch(voter.Domain); {
 		case voterEpoch == nil || !voterEpoch.HasState(voter, epoch.Active) || s.hasEnded(voter):
 		case voterEpoch.ListDrainedNodes().Contains(voter.Node):
-			hasDrainedVoter = true
+			hasDrainedVoter = hasDrainedVoter || !s.getNewestEpoch().IsSpareVoter(voter.Node)
 		default:
 			if undrainedCount++; undrainedCount == epoch.MinVoterCount {
 				return false

@@ -169,7 +169,7 @@ func (v *Verifier) collectVoterAges() map[hostid.Node]time.Duration {
 	now, ages := v.environment.Now(), make(map[hostid.Node]time.Duration)
 	v.voterReachedAt[v.self.Node] = now
 	for _, newest := range v.state.Epochs() {
-		for _, voter := range slices.Concat(newest.Voters, listMembersIfShrunk(newest)) {
+		for _, voter := range slices.Concat(newest.ListNominalVoters(), listMembersIfShrunk(newest)) {
 			if reachedAt, found := v.voterReachedAt[voter.Node]; found && now-reachedAt < maxVoterAge {
 				ages[voter.Node] = now - reachedAt
 			}
@@ -186,7 +186,12 @@ func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 	for voter := range v.collectVoterAges() {
 		reached[voter] = voter != excluded
 	}
+	return v.IsSiteQuorum(reached)
+}
+
+// IsSiteQuorum reports whether the rebooted hosts in reached can confirm each other as hosts of this host's site.
+func (v *Verifier) IsSiteQuorum(reached paxos.NodeSet) bool {
 	return v.hasSiteMajority(v.self.Site, func(newest *epoch.Epoch) bool {
-		return newest.Voters.IsMajority(reached) || hasMostRecentMembers(newest, reached)
+		return newest.IsNominalMajority(reached) || hasMostRecentMembers(newest, reached)
 	})
 }

@@ -84,12 +84,21 @@ func (v *Verifier) hasMajority() bool {
 	for node := range v.voterReachedAt {
 		reached[node] = v.hasReached(node)
 	}
-	return v.hasVoterQuorum() || slices.ContainsFunc(v.state.Epochs(), func(candidate *epoch.Epoch) bool {
+	return v.hasVoterQuorum() || v.isMajorityOfAnySite(reached)
+}
+
+// AcceptsConfirmedWitness reports whether a confirmed witness is enough for a host that lacks its site's quorum, and reaches the hosts in reached.
+func (v *Verifier) AcceptsConfirmedWitness(reached paxos.NodeSet) bool {
+	return v.progress.IsRecent || !v.isAdmitted(v.self.Node) || v.isMajorityOfAnySite(reached)
+}
+
+func (v *Verifier) isMajorityOfAnySite(reached paxos.NodeSet) bool {
+	return slices.ContainsFunc(v.state.Epochs(), func(candidate *epoch.Epoch) bool {
 		return (candidate.Site == v.self.Site || candidate.Voters.IsMajority(reached)) && v.hasSiteMajority(candidate.Site, func(newest *epoch.Epoch) bool {
 			if newest.Site != v.self.Site {
-				return newest.Voters.IsMajority(selectMembers(newest, reached))
+				return newest.IsNominalMajority(selectMembers(newest, reached))
 			}
-			return newest.Voters.IsMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)
+			return newest.IsNominalMajority(reached) || listMemberSample(newest, v.self.Site).IsMajority(reached)
 		})
 	})
 }
@@ -177,7 +186,7 @@ func (v *Verifier) selectRemoteSite(index int) []*epoch.Epoch {
 func (v *Verifier) listMajorityTargets(epochs []*epoch.Epoch, isRepeat bool) (targets []hostid.Node) {
 	for _, newest := range epochs {
 		if isRepeat || newest.Site == v.self.Site {
-			targets = append(targets, newest.Voters.ListNodes()...)
+			targets = append(targets, newest.ListNominalVoters().ListNodes()...)
 		}
 		if isRepeat {
 			targets = append(targets, listMemberSample(newest, v.self.Site).ListNodes()...)

@@ -277,7 +277,7 @@ func (v *Verifier) ExplainPhase() string {
 	case v.majorityQueryID != 0 && len(v.overlay.Neighbors()) > 0 && !v.hasMajority():
 		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it was down for over %s, and reaches no majority of its site, so its peers may be outdated", MaxDowntime)
 	case len(v.overlay.Neighbors()) > 0 && !v.hasVoterQuorum():
-		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters")
+		return advice.CauseVotersUnreached.Explainf("the host's state is unconfirmed: it reaches only hosts that have rebooted too, and no majority of its site's voters and drained hosts")
 	case v.progress.Phase == Blocked && v.wasRefused:
 		return advice.CauseStateUnconfirmed.Explainf("the host returns no address until a peer confirms its state, because a peer has refused it or its neighbor since its boot")
 	case v.progress.Phase == Blocked:

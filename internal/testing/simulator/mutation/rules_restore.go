@@ -72,6 +72,8 @@ var restoreMutations = []Mutation{
 		returnEarly("protocol/verification/quorum.go", "isEstablished(newest *epoch.Epoch) bool", "true")),
 	removeTestedRule("any-domain-stands-for-its-site", selectVerificationTest("ASecondDomainConfirmNoImage|TestSmallerDomain"),
 		Edit{"protocol/verification/quorum.go", "return 2*reachedCount > totalCount", "return reachedCount > 0"}),
+	removeTestedRule("drained-hosts-are-no-witnesses", selectVerificationTest("TestVotersThatDrainsHaveLeft"),
+		Edit{"core/epoch/drained.go", " && e.ListNominalVoters().IsMajority(nodes)", ""}),
 	removeTestedRule("borrowed-voters-stand-for-another-site", selectVerificationTest("TestBorrowedVotersOfADepot"),
 		Edit{"protocol/verification/quorum.go", "selectMembers(newest, reached)", "reached"}),
 	removeTestedRule("fast-boot-defers-nothing", selectVerificationTest("BesideIdleWitnesses"),

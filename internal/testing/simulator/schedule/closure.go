@@ -26,12 +26,9 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 	return slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool { return !newest.IsPollQuorum(alive) })
 }
 
-// hasLostSiteQuorum reports whether the hosts that are alive are no majority of any domain in the site of host.
+// hasLostSiteQuorum reports whether the hosts that are alive are too few to confirm each other in the site of host.
 func (r *run) hasLostSiteQuorum(host *simulator.Host) bool {
-	alive := r.collectAliveNodes()
-	return !slices.ContainsFunc(host.Node.Replica.Epochs(), func(newest *epoch.Epoch) bool {
-		return newest.Site == host.Config.Site && newest.Voters.IsMajority(alive)
-	})
+	return !host.Node.Verifier.IsSiteQuorum(r.collectAliveNodes())
 }
 
 // isStalledByGap reports whether an epoch of host has a gap that no host can close, and has

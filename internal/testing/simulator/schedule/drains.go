@@ -76,6 +76,7 @@ func (r *run) leaveAsBorrowedVoter() {
 }
 
 // requireQuorumAfterDrains terminates drained hosts of the idle cluster. No domain may lose its quorum, and each other drain must have moved its votes.
+// The survivors then often lose power before the reclaim.
 func (r *run) requireQuorumAfterDrains() {
 	r.survivor.RequestDrain(api.DrainRequest{Cancels: true}).Wait()
 	hosts := r.terminateDrainedHosts(drainTimeout)
@@ -87,6 +88,17 @@ func (r *run) requireQuorumAfterDrains() {
 	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	if r.hasLostQuorum(r.survivor) {
 		r.ReportViolation(simulator.Liveness, "the termination of drained hosts has ended a quorum")
+	}
+	if r.Random.IntN(2) == 0 {
+		r.survivor.Counters.Increment("schedule.reboot_after_drains")
+		isLong := r.Random.IntN(2) == 0
+		for _, host := range r.FilterHosts((*simulator.Host).IsRunning) {
+			if host.CutPower(); isLong {
+				host.AgeDisk()
+			}
+			host.Start()
+		}
+		r.RunFor(operatorInterval)
 	}
 	r.requireIdleCluster()
 }

@@ -42,11 +42,12 @@ func (r *run) healFaults() {
 func (r *run) requireRecovery() {
 	r.RequireWithin(convergenceTimeout, r.ExplainReplicaDifference)
 	r.requireIdleCluster()
+	if r.hasDrains {
+		r.requireQuorumAfterDrains()
+	}
 	switch {
 	case r.hasSlowHosts:
 		r.requireSlowHostSurvives()
-	case r.hasDrains:
-		r.requireQuorumAfterDrains()
 	case r.injectIdentityFault():
 		r.requireIdleCluster()
 	}

@@ -27,7 +27,7 @@ var rarePaths = []string{
 	"refill.fragments_returned", "refill.requests_timed_out", "refill.requests_refused", "refill.queries_flooded",
 	"schedule.trapped_poll", "schedule.trapped_answer", "schedule.trapped_proposal", "schedule.trapped_acceptance",
 	"schedule.trapped_writeRequest", "schedule.trapped_writeAcknowledgement", "schedule.trapped_result", "schedule.trapped_livenessRequest",
-	"schedule.drained_host_terminated", "membership.poll_answered_as_proxy", "schedule.slow_host_declared", "membership.poll_extended", "overlay.presence_floods",
+	"schedule.drained_host_terminated", "schedule.reboot_after_drains", "membership.poll_answered_as_proxy", "schedule.slow_host_declared", "membership.poll_extended", "overlay.presence_floods",
 	"schedule.disturb_message", "schedule.trigger", "simulator.disk_rolled_back",
 	"overlay.contacts_followed", "overlay.superseded", "verification.blocked", "verification.provisional", "verification.messages_held",
 }
