@@ -142,3 +142,23 @@ func TestStarvedMatchmakerDropsNoQueuedExport(t *testing.T) {
 	}
 	require.Zero(t, droppedCount)
 }
+
+// The totals still count the other side. The simulator checks the limit of 2 s.
+func TestShortStallAfterASplitDelaysNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{300 * time.Millisecond, 490 * time.Millisecond} {
+		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/24"}, 3, 3)
+		cluster.RunFor(refilltest.SettleTime)
+		cluster.Partition(sites[0], sites[1])
+		cluster.RunFor(time.Millisecond)
+		for range 3 {
+			for _, host := range sites[0] {
+				host.AllocateMany(refilltest.CountFree(host))
+			}
+		}
+		start := sites[0][0].AllocateNext()
+		cluster.RunFor(200 * time.Millisecond)
+		sites[0][0].Stall(stall)
+		require.ErrorIs(t, start.Wait().Err, allocator.ErrNoSpace)
+	}
+}

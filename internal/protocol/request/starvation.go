@@ -13,8 +13,9 @@ import (
 const (
 	// minLostTime is the time that a request must have lost to a late event loop, for its host to count as starved.
 	minLostTime = 200 * time.Millisecond
-	// maxStarvedWait limits the wait for space on a starved host.
-	maxStarvedWait = 8 * time.Second
+	// shortStarvedWait still lets a refusal leave within 2 s. A request waits for maxStarvedWait only after it has lost longLostTime.
+	shortStarvedWait, maxStarvedWait = 1950 * time.Millisecond, 8 * time.Second
+	longLostTime                     = 500 * time.Millisecond
 )
 
 // ErrGrantPending asks a caller that has stated its send time, and so may be about to give up, to repeat its request.
@@ -42,8 +43,17 @@ func (c *allocationCall) beginStarvedWait() {
 	}
 }
 
-func (c *allocationCall) isStarved() bool {
-	return c.starved.wasSkipped || (c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= minLostTime)
+func (c *allocationCall) isStarved() bool { return c.hasLostTime(minLostTime) }
+
+func (c *allocationCall) hasLostTime(duration time.Duration) bool {
+	return c.starved.wasSkipped || (c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= duration)
+}
+
+func (c *allocationCall) computeStarvedDeadline() time.Duration {
+	if c.hasLostTime(longLostTime) {
+		return c.arrival + maxStarvedWait
+	}
+	return c.arrival + shortStarvedWait
 }
 
 // mayOutlastDeadline reports whether the host is starved, and may have a donor of addresses that the request accepts.
@@ -53,7 +63,7 @@ func (c *allocationCall) mayOutlastDeadline() bool {
 
 // refuseUnlessStarved ends the wait of queued with refusal, unless the host's own lack of processor time explains it.
 func (c *allocationCall) refuseUnlessStarved(queued refill.Request, refusal error) {
-	hasTimedOut := queued.StarvedDeadline == 0 && c.path.driver.Now() >= queued.Deadline-refill.DeadlineMargin
+	hasTimedOut := queued.StarvedDeadline < c.computeStarvedDeadline() && c.path.driver.Now() >= queued.Deadline-refill.DeadlineMargin
 	switch {
 	case !hasTimedOut || !errors.Is(refusal, allocator.ErrNoSpace) || !c.mayOutlastDeadline():
 		c.finishCall(allocator.Allocation{}, refusal)
