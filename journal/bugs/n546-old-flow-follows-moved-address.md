@@ -15,6 +15,6 @@
 
 **Tests.** `TestAddressLeavesTheHostOnlyAfterItsFlows`, `TestClaimAndLeaveTriggerTheDeletionOfFlows`, the mutation `transfer-ignores-flows`, and the rule `delete_flows_first` of `model/retention`.
 
-**Cost.** The transfer of an address that was released in the last 20 s waits for one netlink call, or for up to two dumps of the conntrack table if its flows are not listed yet. Other transfers do not wait.
+**Cost.** The transfer of an address that was released in the last 20 s waits for one netlink call, or for up to two dumps of the conntrack table if its flows are not listed yet. Other transfers do not wait. That wait caused [N669](n669-orders-wait-for-flows.md) and [N673](n673-leave-during-flow-deletion.md).
 
 [N119](n119-udp-flow.md) has another cause: there the daemon cannot tell which flows are its own.

@@ -31,6 +31,10 @@ func (a *Allocator) SetFlowHold(offset block.Offset, isHeld bool) {
 func (a *Allocator) EndFlowHolds(offsets *block.Set, done func()) {
 	a.mutex.Lock()
 	held, deleteFlows := a.holds.GetHeld(hold.Flows).CopyIntersection(offsets), a.deleteFlows
+	if !held.IsEmpty() {
+		// The waiting offsets count as free and delay the next scan, whose addresses would then wait as long again.
+		a.quarantined.RequestScanOfNewEntries()
+	}
 	a.mutex.Unlock()
 	if held.IsEmpty() {
 		done()

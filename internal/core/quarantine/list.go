@@ -308,6 +308,13 @@ func (l *List) RequestScanForShortage(index *hold.Index) {
 	}
 }
 
+// RequestScanOfNewEntries requests an urgent scan if an entry has had none.
+func (l *List) RequestScanOfNewEntries() {
+	if len(l.unscanned) > 0 {
+		l.postScanRequest(true)
+	}
+}
+
 func (l *List) postScanRequest(isUrgent bool) {
 	if becomesUrgent := isUrgent && !l.isUrgent; !l.isRequested || becomesUrgent {
 		l.isRequested, l.isUrgent = true, isUrgent

@@ -1,12 +1,16 @@
 package refill_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/simulator"
 )
 
 func TestClaimAndLeaveTriggerTheDeletionOfFlows(t *testing.T) {
@@ -29,4 +33,48 @@ func TestClaimAndLeaveTriggerTheDeletionOfFlows(t *testing.T) {
 	require.Equal(t, offsets[:1], deleted)
 	require.NoError(t, cluster.Hosts[3].Leave().Wait().Err)
 	require.Equal(t, offsets, deleted)
+}
+
+// replaceContainers releases 30 addresses of a full block on one host, whose flows take deletionTime.
+// It returns the errors of the 30 starts that follow on the other hosts.
+func replaceContainers(t *testing.T, deletionTime time.Duration) (err error) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/23", 16)
+	donor, others := cluster.Hosts[0], cluster.Hosts[1:]
+	donor.Kernel.FlowDeletionTime = deletionTime
+	donor.AllocateMany(512)
+	cluster.RunFor(refilltest.SettleTime)
+	require.Zero(t, donor.AllocateMany(1))
+	for _, id := range donor.ListContainers()[:2*len(others)] {
+		require.NoError(t, donor.Release(id).Wait().Err)
+	}
+	cluster.RunFor(300 * time.Millisecond)
+	var calls []*simulator.Call[block.Offset]
+	for _, host := range others {
+		calls = append(calls, host.AllocateNext(), host.AllocateNext())
+	}
+	for _, call := range calls {
+		err = errors.Join(err, call.Wait().Err)
+		require.Greater(t, call.Latency, deletionTime/2, "the start waits for the deletion")
+	}
+	return err
+}
+
+func TestStartsOnOtherHostsWaitForOneDeletionOfFlows(t *testing.T) {
+	require.NoError(t, replaceContainers(t, time.Second))
+}
+
+func TestStartsOnOtherHostsOutlastASlowDeletionOfFlows(t *testing.T) {
+	knownbug.ExpectFailure(t, "N669", replaceContainers(t, 2*time.Second), "no reachable host has granted one")
+}
+
+func TestLeaveWaitsForTheDeletionOfFlows(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
+	host := cluster.Hosts[3]
+	host.Kernel.FlowDeletionTime = time.Second
+	require.Equal(t, 5, host.AllocateMany(5))
+	host.ReleaseAll()
+	cluster.RunFor(refilltest.SettleTime)
+	call := host.Leave().Wait()
+	require.NoError(t, call.Err)
+	require.GreaterOrEqual(t, call.Latency, host.Kernel.FlowDeletionTime)
 }

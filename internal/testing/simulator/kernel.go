@@ -25,6 +25,8 @@ type Kernel struct {
 	Sandboxes []allocator.Namespace
 	// ScanDuration is the time from reading Configured to reporting it.
 	ScanDuration time.Duration
+	// FlowDeletionTime, unless 0, gives each released address a hold of hold.Flows. A transfer ends it, no sooner than this long after the scan.
+	FlowDeletionTime time.Duration
 	// FailsScans makes each scan incomplete, and read only the recorded namespaces.
 	FailsScans bool
 	// Restriction is the gate.Scan.Restriction of each scan.
@@ -63,11 +65,34 @@ func (h *Host) scanKernel(ticket quarantine.Ticket, done func(gate.Scan)) {
 			scan.Addresses = append(scan.Addresses, h.Node.Replica.Plan().ToAddress(offset))
 		}
 	}
+	if h.Kernel.FlowDeletionTime > 0 {
+		h.placeFlowHolds(ticket.Gated.CopyIntersection(ticket.Assigned))
+	}
 	if h.Kernel.ScanDuration == 0 {
 		done(scan)
 	} else {
 		h.loop.AfterFunc(h.Kernel.ScanDuration, func() { done(scan) })
 	}
+}
+
+// placeFlowHolds stands for package cleanup.
+func (h *Host) placeFlowHolds(released *block.Set) {
+	if released.IsEmpty() {
+		return
+	}
+	local, listedAt := h.Node.Allocator, h.loop.Now()+h.Kernel.FlowDeletionTime
+	setHolds := func(offsets *block.Set, isHeld bool) {
+		for _, offset := range offsets.ToArray() {
+			local.SetFlowHold(offset, isHeld)
+		}
+	}
+	local.SetFlowDeleter(func(held *block.Set, done func()) {
+		h.loop.AfterFunc(max(0, listedAt-h.loop.Now()), func() {
+			setHolds(held, false)
+			done()
+		})
+	})
+	setHolds(released, true)
 }
 
 // SharedGatewayID has the form of the ID under which a host imports an address of its own interfaces.

@@ -93,6 +93,8 @@ func (h *Host) IsEligible() bool {
 type Sender struct {
 	host    *Host
 	exports *exportQueue
+	// awaitingFlows has the offsets of each transfer that waits for the deletion of flows.
+	awaitingFlows []*block.Set
 	// IsDraining means that the host is leaving: it takes no space, and gives space
 	// away although its allocator is closed.
 	IsDraining bool
@@ -135,11 +137,28 @@ func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
 	return s.CanGive() && s.host.Owner.CanTransferTo(recipient) && (!s.host.Owner.NeedsExport(recipient) || s.CanExport())
 }
 
-// CollectQueued returns the addresses that wait for an export. They stay allocatable until it starts.
-func (s *Sender) CollectQueued() *block.Set { return s.exports.collectOffsets() }
+// CollectQueued returns the addresses whose transfer waits for the deletion of flows,
+// or for an export. They stay allocatable until it starts.
+func (s *Sender) CollectQueued() *block.Set {
+	queued := s.exports.collectOffsets()
+	for _, offsets := range s.awaitingFlows {
+		queued.Or(&offsets.Bitmap)
+	}
+	return queued
+}
+
+// awaitFlowDeletion is Allocator.EndFlowHolds, with offsets in CollectQueued meanwhile.
+func (s *Sender) awaitFlowDeletion(offsets *block.Set, done func()) {
+	s.awaitingFlows = append(s.awaitingFlows, offsets)
+	s.host.Allocator.EndFlowHolds(offsets, func() {
+		index := slices.Index(s.awaitingFlows, offsets)
+		s.awaitingFlows = slices.Delete(s.awaitingFlows, index, index+1)
+		done()
+	})
+}
 
 // CopyTransferable returns the space of view. Its free sets lack the addresses
-// that wait for an export, or that a closure has locked.
+// of CollectQueued, and those that a closure has locked.
 func (s *Sender) CopyTransferable(view allocator.PoolView) allocator.Space {
 	space, withheld := view.CopySpace(), s.CollectQueued()
 	withheld.Or(&s.host.Owner.CollectLocked().Bitmap)
@@ -152,7 +171,7 @@ func (s *Sender) CopyTransferable(view allocator.PoolView) allocator.Space {
 // WriteGrants transfers those of offsets that are still free. It calls done once for a grant, before it returns
 // unless flows must be deleted first, and once for each quorum write of an export. Only the last grant can be empty.
 func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
-	s.host.Allocator.EndFlowHolds(offsets, func() { s.startTransfer(offsets, recipient, done) })
+	s.awaitFlowDeletion(offsets, func() { s.startTransfer(offsets, recipient, done) })
 }
 
 func (s *Sender) startTransfer(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
@@ -176,7 +195,7 @@ func (s *Sender) SendGrants(offsets *block.Set, recipient ownership.Recipient) {
 			s.host.Network.Send(recipient.ID.Node, messaging.KindGrant, grant)
 		}
 	}
-	s.host.Allocator.EndFlowHolds(offsets, func() {
+	s.awaitFlowDeletion(offsets, func() {
 		s.startTransfer(offsets, recipient, sendGrant)
 		if len(s.exports.queued) > 0 {
 			s.exports.task.ScheduleWithin(0)
