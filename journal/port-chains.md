@@ -8,7 +8,7 @@
 
 In each family, a container has a chain with the name of its interface, and one jump to it in the shared chain `mappings`. The order of the jumps gives a port to the later container. Above 4 ports, the chain has one rule for each protocol and host address, with a constant, anonymous map of the ports. The jump's comment has the container's address, a checksum of its record, and the number of its rules.
 
-- **ADD, CHECK and DEL** look up the chain by its name. The kernel numbers a table's objects consecutively, so the container's rules in the shared chains have the next handles. Their comments and the count confirm that. Only if they do not, as after `nft -f` or for a container of commit 6a547762, does the command list the shared chains.
+- **ADD, CHECK and DEL** look up the chain by its name. The kernel numbers a table's objects consecutively, so the container's rules in the shared chains have the next handles. Their comments and the count confirm that. Only if they do not, as after `nft -f` or for a container of commit 6a547762, or after [a refused commit](bugs/n670-delete-after-doubled-rules.md), does the command list the shared chains.
 - **The commit depends on what was read.** A DEL deletes the jump and the chain in one batch. If the handle has become that of another rule, the chain still has a jump, and the kernel refuses the batch. An ADD or a repair creates the chain exclusively.
 - **The scan** reads the addresses from the comments.
 - **The repair** compares the checksum and the count, and reads no port of an intact container. It lists nothing while the ruleset's generation and the names of the records are unchanged and all interfaces are up. That took the idle daemon beside 500 containers from 3 to 8% of a core to about 1%, against 0.6% without ports.

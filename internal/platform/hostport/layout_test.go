@@ -1,6 +1,7 @@
 package hostport
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"os/exec"
@@ -99,6 +100,23 @@ func TestRepairAndDeleteFollowAnotherProgramsChange(t *testing.T) {
 			require.NotContains(t, runNft(t, "", "list", "ruleset"), "web")
 			require.NoError(t, Repair(owner.RuntimeDirectory, acceptHolder))
 			require.Equal(t, otherMappings, listInstalledMappings(t))
+		})
+	}
+}
+
+// The handles after the chain of an owner that is not the newest lead only to the first copy of its rules.
+func TestAddAndDeleteRemoveBothCopiesOfTheRules(t *testing.T) {
+	prerequisite.RequirePrograms(t, "nft")
+	for _, keptCount := range []int{0, 1} {
+		t.Run(fmt.Sprint(keptCount), func(t *testing.T) {
+			netnstest.IsolateThread(t)
+			owner, mappings := createOwner(t, t.TempDir(), "web", "10.32.0.1", 8080, 2)
+			other, otherMappings := createOwner(t, owner.RuntimeDirectory, "other", "10.32.0.2", 9090, 1)
+			setMappings(t, owner, mappings)
+			setMappings(t, other, otherMappings)
+			runNft(t, runNft(t, "", "list", "ruleset"), "--file", "-")
+			setMappings(t, owner, mappings[:keptCount])
+			require.Equal(t, slices.Concat(mappings[:keptCount], otherMappings, otherMappings), listInstalledMappings(t))
 		})
 	}
 }

@@ -39,10 +39,11 @@ func (t *transaction) listOwnRules() ([]rule, error) {
 	return t.addChainRules(shared)
 }
 
-// findOwnerRules is listOwnRules for one owner, in any order. It lists the shared chains only if lookUpOwnerRules fails.
+// findOwnerRules is listOwnRules for one owner, in any order. It lists the shared chains only if lookUpOwnerRules
+// fails, or after a conflict: the lookup misses a second copy of the rules, as `nft -f` without a flush appends.
 func (t *transaction) findOwnerRules(hostInterface string) ([]rule, error) {
 	rules, err := t.lookUpOwnerRules(hostInterface)
-	if _, isIntact := findIntactSummary(rules); isIntact || err != nil {
+	if _, isIntact := findIntactSummary(rules); (isIntact && !t.followsConflict) || err != nil {
 		return rules, err
 	}
 	shared, err := t.listChains(tableName, mappingChain)

@@ -47,13 +47,22 @@ type transaction struct {
 	socket      rtnetlink.Socket
 	changes     []rtnetlink.Request
 	hasDeletion bool
+	// followsConflict means that the kernel has refused the changes of an earlier attempt.
+	followsConflict bool
 }
 
 // runTransaction commits the changes of prepare. It starts again if another transaction
 // has interrupted a listing, or has changed an object since it was listed.
 func runTransaction(prepare func(*transaction) error) (err error) {
+	followsConflict := false
 	for range maxAttemptCount {
-		if err = attemptTransaction(prepare); !errors.Is(err, errConflict) && !errors.Is(err, rtnetlink.ErrInterrupted) {
+		err = attemptTransaction(func(current *transaction) error {
+			current.followsConflict = followsConflict
+			return prepare(current)
+		})
+		if errors.Is(err, errConflict) {
+			followsConflict = true
+		} else if !errors.Is(err, rtnetlink.ErrInterrupted) {
 			break
 		}
 	}
