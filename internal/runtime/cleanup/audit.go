@@ -92,6 +92,9 @@ func (q *Queue) beginAuditScan(ticket quarantine.Ticket) (finishScan func(gate.S
 		if len(ticket.Commands) == 0 || scan.Restriction != "" {
 			return
 		}
+		// A sandbox without an allocation may have any address that the scan has not found.
+		allocations, _ := q.local.ListAllocations()
+		hasUnknownSandbox := len(scan.SelectUnknownSandboxes(allocations)) > 0
 		audit.mutex.Lock()
 		defer audit.mutex.Unlock()
 		if scan.Err != nil || scan.IsSearchPending {
@@ -100,7 +103,7 @@ func (q *Queue) beginAuditScan(ticket quarantine.Ticket) (finishScan func(gate.S
 		}
 		audit.unfound = slices.DeleteFunc(listed, func(target hostport.PortmapTarget) bool {
 			offset, _ := q.local.Plan().ToOffset(target.Address) // It was inside.
-			return isFoundInScan(offset, scan)
+			return hasUnknownSandbox || isFoundInScan(offset, scan)
 		})
 	}
 }
