@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"ringlet/internal/platform/hostport"
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/platform/veth"
 )
@@ -143,6 +144,17 @@ func TestUDPFlowFollowsEachChangeOfAPublishedPort(t *testing.T) {
 		host.stopWithSignal(os.Kill)
 		host.deleteContainer(call)
 		sendDatagram("input", 2)
+		host.startDaemon()
+		host.attachContainer(call)
+		sendDatagram("forward", 2)
+		// This is the state after a DEL that was killed between its commit and the deletion of the flows.
+		host.stopWithSignal(os.Kill)
+		for _, owner := range hostport.ListOwners(host.runtimeDirectory) {
+			_, err := owner.SetMappings(nil)
+			require.NoError(t, err)
+		}
+		host.deleteContainer(call)
+		sendDatagram("input", 3)
 		require.Regexp(t, "udp .* src="+uplinkAddress+" dst="+routerAddress+` sport=\d+ dport=8080`, runCommand(t, "cat", "/proc/net/nf_conntrack"),
 			"the flow to that port of another machine stays")
 	})

@@ -35,9 +35,13 @@ func (c *invocation) delegatePairDeletion(name string, index uint32) bool {
 // setMappings replaces the mappings of owner, and makes the UDP flows to the changed ports follow.
 func (c *invocation) setMappings(owner hostport.Owner, mappings []hostport.Mapping) error {
 	change, err := owner.SetMappings(mappings)
-	endpoints := change.ListUDPEndpoints()
+	endpoints, deleteFlows := change.ListUDPEndpoints(), change.DeleteStaleUDPFlows
+	if err == nil && len(mappings)+len(endpoints) == 0 && !hostport.IsInterfaceGone(owner.HostInterface) {
+		// An earlier DEL may have been killed after its commit. It deletes the interface after the flows.
+		endpoints, deleteFlows = c.listConfiguredUDPEndpoints(), func() { hostport.DeleteStaleUDPFlows(endpoints) }
+	}
 	if len(endpoints) > 0 && (conntrack.CountFlows() <= maxInlineFlowCount || !c.delegateFlowDeletion(endpoints)) {
-		change.DeleteStaleUDPFlows()
+		deleteFlows()
 	}
 	return err
 }

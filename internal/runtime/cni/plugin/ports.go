@@ -101,6 +101,17 @@ func buildMappings(ports []publishedPort, addresses []netip.Addr) (mappings []ho
 	return mappings
 }
 
+// listConfiguredUDPEndpoints returns the host's side of the configuration's UDP ports, in both families.
+func (c *invocation) listConfiguredUDPEndpoints() (endpoints []netip.AddrPort) {
+	ports, _ := c.getPublishedPorts() // ADD has refused invalid ones.
+	for _, mapping := range buildMappings(ports, []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()}) {
+		if mapping.Protocol == "udp" {
+			endpoints = append(endpoints, mapping.Host)
+		}
+	}
+	return endpoints
+}
+
 // rejectDaemonPorts refuses a port that would divert the connections to the daemon.
 func (d vethDriver) rejectDaemonPorts(ports []publishedPort) error {
 	if len(ports) == 0 {
