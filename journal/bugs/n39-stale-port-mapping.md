@@ -46,4 +46,4 @@ A model that audited the limits found the last case: a restore of a saved firewa
 
 **Cost.** Eight more dumps every 2 or 5 s, which are empty without `portmap`, one for each of its containers, and a read of the legacy table `nat` if that exists.
 
-**What remains.** The rule works until the next repair, or the one after the scan, and a TCP connection from that time goes on. Nothing can precede another program's commit. A local holder that is no CNI container may have run `portmap` under any ID, so that rule stays. So does one to a reserved address, or to an unallocated one under a restricted scan.
+**What remains.** The rule works until the next repair, or the one after the scan, and a TCP connection from that time goes on. Nothing can precede another program's commit. A local holder that is no CNI container may have run `portmap` under any ID, so that rule stays. So does one to a reserved address, or to an unallocated one under a restricted scan or [beside an unknown sandbox](n672-audit-deletes-sandbox-port.md). `TestRestoredMappingDoesNotLeadToAHolderWithoutCNI` is the expected failure.

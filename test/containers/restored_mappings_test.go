@@ -1,10 +1,13 @@
 package containers
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 func TestRestoredFirewallLosesTheMappingsOfGoneContainers(t *testing.T) {
@@ -67,4 +70,23 @@ func TestRestoredFirewallLosesTheMappingsOfGoneContainers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The removal of the second mapping shows that the daemon has examined both.
+func TestRestoredMappingDoesNotLeadToAHolderWithoutCNI(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		host := startSingleHost(t, fleetBlock)
+		waitForSuccess(t, host.formatCommand("allocate", "next", "--address", "10.32.0.50")...)
+		publishWithNFTablesBackend(t, "8080", "8080", []string{"10.32.0.50", "2001:db8::50"})
+		publishWithNFTablesBackend(t, "8181", "8181", []string{"10.32.0.51", "2001:db8::51"})
+		hasMapping := func(hostPort string) bool {
+			return strings.Contains(runCommand(t, "nft", "list table ip cni_hostport"), "dport "+hostPort)
+		}
+		waitUntil(t, "the mapping to the free address is gone", func() bool { return !hasMapping("8181") })
+		var violation error
+		if hasMapping("8080") {
+			violation = errors.New("the restored mapping leads to the next holder")
+		}
+		knownbug.ExpectFailure(t, "N39", violation, "the restored mapping leads to the next holder")
+	})
 }
