@@ -13,9 +13,9 @@
 
 **Failed attempt.** The first part alone left 4 refusals of 240. A trace of the simulator, which can now place the hold (`Kernel.FlowDeletionTime`), showed the second cause.
 
-**Test.** `TestStartsOnOtherHostsWaitForOneDeletionOfFlows` fails without either part.
+**Tests.** `TestOrdersDuringADeletionOfFlowsSelectOtherAddresses` and `TestStartsOnOtherHostsWaitForOneDeletionOfFlows`, one for each part.
 
-**Cost.** At most one earlier scan for each transfer that waits.
+**Cost.** At most one earlier scan for each transfer that waits. In three runs of the tester's case on 3 cores, no start of 720 was refused. The median took 0.50 to 0.69 s and the slowest 1.06 s, against a median of 21 ms before the fix of N546.
 
 **Still open.** The wait is up to two dumps after the scan, at about 0.2 s for 100,000 entries. In the simulator, starts succeed with a wait of 1.1 s, and a few are refused with 1.4 s. `TestStartsOnOtherHostsOutlastASlowDeletionOfFlows` is the expected failure.
 

@@ -67,13 +67,33 @@ func TestStartsOnOtherHostsOutlastASlowDeletionOfFlows(t *testing.T) {
 	knownbug.ExpectFailure(t, "N669", replaceContainers(t, 2*time.Second), "no reachable host has granted one")
 }
 
+func TestOrdersDuringADeletionOfFlowsSelectOtherAddresses(t *testing.T) {
+	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
+	donor := cluster.Hosts[0]
+	donor.AllocateMany(256)
+	local, waiting, deletionCount := donor.Node.Allocator, block.NewSet(), 0
+	local.SetFlowDeleter(func(held *block.Set, _ func()) {
+		require.True(t, waiting.CopyIntersection(held).IsEmpty(), "two transfers wait for one address")
+		waiting.Or(&held.Bitmap)
+		deletionCount++
+	})
+	for _, offset := range local.CopySpace().Owned.ToArray() {
+		local.SetFlowHold(offset, true)
+	}
+	donor.ReleaseAll()
+	for _, host := range cluster.Hosts[1:] {
+		host.AllocateNext()
+	}
+	cluster.RunFor(refilltest.SettleTime)
+	require.Greater(t, deletionCount, 1)
+}
+
 func TestLeaveWaitsForTheDeletionOfFlows(t *testing.T) {
 	cluster := refilltest.StartCluster(t, "10.32.0.0/24", 4)
 	host := cluster.Hosts[3]
 	host.Kernel.FlowDeletionTime = time.Second
 	require.Equal(t, 5, host.AllocateMany(5))
 	host.ReleaseAll()
-	cluster.RunFor(refilltest.SettleTime)
 	call := host.Leave().Wait()
 	require.NoError(t, call.Err)
 	require.GreaterOrEqual(t, call.Latency, host.Kernel.FlowDeletionTime)
