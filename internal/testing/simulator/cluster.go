@@ -40,6 +40,8 @@ type Options struct {
 	SiteDelay, InterSiteDelay time.Duration
 	// SyncLatency is the duration of one fsync. The default is 300 µs.
 	SyncLatency time.Duration
+	// FlowDeletionTime is each host's first Kernel.FlowDeletionTime.
+	FlowDeletionTime time.Duration
 	// HasFastBoot makes a machine report an uptime of 0 to the first process of a boot, instead of verification.RelayTimeout.
 	HasFastBoot bool
 	// FoundingVersion is the first cluster version. The default is replica.MaxVersion.

@@ -96,6 +96,7 @@ func (c *Cluster) addHostOnMachine(machine *network.Machine, config node.Config)
 	h := &Host{
 		Config: config, ClockRate: 1, Machine: machine, Counters: make(env.Counters), cluster: c,
 		Disk:       &disk.Disk{SyncLatency: c.Options.SyncLatency},
+		Kernel:     Kernel{FlowDeletionTime: c.Options.FlowDeletionTime},
 		containers: make(map[string]block.Offset), released: make(map[string]bool), lastRequests: make(map[string]int),
 		lastHolders: make(map[block.Offset]string), adopted: new(block.Set), held: new(block.Set),
 	}

@@ -38,6 +38,10 @@ type profile struct {
 	storedVersion replica.Version
 }
 
+// From firstFlowSeed on, each flowPeriod-th schedule places holds of hold.Flows.
+// The lower seeds keep the runs with which they detect mutations.
+const firstFlowSeed, flowPeriod = 10_000, 8
+
 func drawProfile(seed uint64) profile {
 	random := rand.New(rand.NewPCG(seed, 1))
 	p := profile{
@@ -91,6 +95,9 @@ func drawProfile(seed uint64) profile {
 	p.drawQuorumActions()
 	p.drawSlowHostActions()
 	p.drawDrainActions()
+	if seed >= firstFlowSeed && seed%flowPeriod == 0 {
+		p.options.FlowDeletionTime = drawChoice(random, 5*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond)
+	}
 	return p
 }
 
