@@ -130,19 +130,29 @@ func (v *Verifier) mergeVoterAges(answer *witnessAnswer) {
 // listMembersIfShrunk returns the unfenced members, if there are several and at least half are suspended.
 // Hosts that stop one by one leave few voters, or only those of other sites.
 func listMembersIfShrunk(newest *epoch.Epoch) (members epoch.Voters) {
-	suspendedCount := 0
+	if !isShrunk(newest) {
+		return nil
+	}
 	for _, member := range newest.Members {
 		if member.State != epoch.Fenced {
 			members = append(members, member.ID)
+		}
+	}
+	return members
+}
+
+// isShrunk runs for each domain in each answer, so it allocates nothing.
+func isShrunk(newest *epoch.Epoch) bool {
+	memberCount, suspendedCount := 0, 0
+	for _, member := range newest.Members {
+		if member.State != epoch.Fenced {
+			memberCount++
 		}
 		if member.State == epoch.Suspended {
 			suspendedCount++
 		}
 	}
-	if len(members) < 2 || 2*suspendedCount < len(members) {
-		return nil
-	}
-	return members
+	return memberCount >= 2 && 2*suspendedCount >= memberCount
 }
 
 // hasMostRecentMembers reports whether reached has most of the members of a shrunk domain

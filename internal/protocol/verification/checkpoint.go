@@ -12,7 +12,7 @@ import (
 
 // checkpointFetch is the request of a suspended host for the replicas of most voters of its domain.
 type checkpointFetch struct {
-	// startedAt is a time of Verifier.clock.
+	// startedAt is a loop time. Verifier.clock omits the stalls of a saturated machine, which would prolong the wait although both results are safe.
 	startedAt  time.Duration
 	isComplete bool
 	// cancel is nil before the request.
@@ -28,20 +28,20 @@ func (v *Verifier) awaitsCheckpoint() bool {
 			return false
 		}
 		v.environment.Counters.Increment("verification.checkpoint_requested")
-		fetch.startedAt = v.clock.Now()
+		fetch.startedAt = v.environment.Now()
 		fetch.cancel = v.FetchVoterReplicas(v.state.Epochs()[index].Voters, func() {
 			fetch.isComplete = true
 			v.task.ScheduleWithin(0)
 		})
 	}
-	return !fetch.isComplete && !v.hasElapsed(fetch.startedAt+v.scaleTimeout(WitnessTimeout))
+	return !fetch.isComplete && !v.isDue(fetch.startedAt+WitnessTimeout-v.environment.Now())
 }
 
 // needsCheckpoint reports whether newest shows the host as suspended, and has an active member that has not answered it.
 func (v *Verifier) needsCheckpoint(newest *epoch.Epoch) bool {
 	rows := newest.ListNodeMembers(v.self.Node)
 	return len(rows) > 0 && rows[len(rows)-1].State == epoch.Suspended &&
-		slices.ContainsFunc(listActiveMembers(newest), func(id hostid.ID) bool { return !v.hasAnswered(id.Node) })
+		slices.ContainsFunc(newest.Members, func(member *epoch.Member) bool { return member.State == epoch.Active && !v.hasAnswered(member.ID.Node) })
 }
 
 func listActiveMembers(newest *epoch.Epoch) (members []hostid.ID) {

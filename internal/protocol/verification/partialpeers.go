@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (v *Verifier) listPartialPeers() (nodes []hostid.Node) {
 }
 
 // areAllWithoutSource reports whether every node in sites is a partial peer that has answered that it lacks a source.
-func (v *Verifier) areAllWithoutSource(sites map[hostid.Node]string) bool {
+func (v *Verifier) areAllWithoutSource(sites iter.Seq2[hostid.Node, string]) bool {
 	for node := range sites {
 		if !v.lacksSource[node] || !slices.Contains(v.listPartialPeers(), node) {
 			return false

@@ -1,6 +1,7 @@
 package verification
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (v *Verifier) isWitnessed() bool {
 	members := slices.DeleteFunc(slices.Clone(v.witnesses), func(known witness) bool {
 		return !known.hasAnswered || !v.isAdmitted(known.node)
 	})
-	switch otherSites := v.collectOtherMemberSites(); {
+	switch otherSites := v.iterateOtherMemberSites(); {
 	case len(members) > 0:
 		return hasEveryNode(members, otherSites) || v.hasConfirmedWitnesses(members) || v.hasEverySite(members, otherSites)
 	case !v.areAllWithoutSource(otherSites) || v.state.Genesis() == nil:
@@ -107,21 +108,22 @@ func (v *Verifier) isAdmitted(node hostid.Node) bool {
 	return v.state.HasPeer(node) || v.state.Ring().HasOwner(func(owner hostid.ID) bool { return owner.Node == node })
 }
 
-// collectOtherMemberSites returns the site of every other node that has an unfenced row.
-func (v *Verifier) collectOtherMemberSites() map[hostid.Node]string {
-	sites := make(map[hostid.Node]string)
-	for _, newest := range v.state.ListPeerEpochs() {
-		for _, member := range newest.Members {
-			if member.ID.Node != v.self.Node && member.State != epoch.Fenced {
-				sites[member.ID.Node] = newest.Site
+// iterateOtherMemberSites yields the node and the site of each unfenced row of another node. updatePhase
+// runs several times a second, so its callers stop at the first row that decides their result.
+func (v *Verifier) iterateOtherMemberSites() iter.Seq2[hostid.Node, string] {
+	return func(yield func(hostid.Node, string) bool) {
+		for _, newest := range v.state.ListPeerEpochs() {
+			for _, member := range newest.Members {
+				if member.ID.Node != v.self.Node && member.State != epoch.Fenced && !yield(member.ID.Node, newest.Site) {
+					return
+				}
 			}
 		}
 	}
-	return sites
 }
 
 // hasEveryNode reports whether no member is left to ask. Only a confirmed witness knows every member.
-func hasEveryNode(witnesses []witness, sites map[hostid.Node]string) bool {
+func hasEveryNode(witnesses []witness, sites iter.Seq2[hostid.Node, string]) bool {
 	for node := range sites {
 		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.node == node }) {
 			return false
@@ -141,7 +143,7 @@ func (v *Verifier) hasConfirmedWitnesses(witnesses []witness) bool {
 // hasEverySite lets hosts that have rebooted together confirm each other, if most voters are among them. WitnessTimeout gives the
 // site's running hosts the time to answer, and PeerTimeout ends the wait for an unreachable site.
 // A seed that is no member may belong to a site that their disks lack. A running host that had a link gets time for another.
-func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]string) bool {
+func (v *Verifier) hasEverySite(witnesses []witness, sites iter.Seq2[hostid.Node, string]) bool {
 	if !v.hasVoterQuorum() || slices.ContainsFunc(witnesses, func(known witness) bool { return known.isRefused && v.isNeighbor(known.node) }) {
 		return false
 	}
@@ -152,6 +154,7 @@ func (v *Verifier) hasEverySite(witnesses []witness, sites map[hostid.Node]strin
 	for _, site := range sites {
 		if !slices.ContainsFunc(witnesses, func(known witness) bool { return known.site == site }) {
 			timeout = PeerTimeout
+			break
 		}
 	}
 	if timeout == PeerTimeout && v.hasMetRunningHost {
