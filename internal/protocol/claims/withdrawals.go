@@ -30,7 +30,7 @@ type withdrawer struct {
 }
 
 func startWithdrawer(host *transfer.Host) {
-	w := &withdrawer{host: host}
+	w := &withdrawer{host: host, sentAt: env.DistantPast}
 	w.task = env.NewTask(host, w.checkEntry)
 	host.State.Subscribe(func(change replica.Change) {
 		if change.Epoch != nil {
@@ -64,11 +64,15 @@ func (w *withdrawer) checkEntry() {
 	current := ownership.Withdrawal{Holder: w.host.Member.Self(), EpochNumber: epochNumber, Offsets: unused.ToArray()}
 	isOverdue := w.previous.EpochNumber == epochNumber && len(w.previous.Offsets) > 0
 	w.previous = current
-	if w.sent.EpochNumber != epochNumber {
+	if w.sent.EpochNumber == 0 {
+		// An earlier process may have withdrawn any of them.
+		w.sent.EpochNumber, w.sent.Offsets = epochNumber, listed.ToArray()
+	} else if w.sent.EpochNumber != epochNumber {
 		w.sent.Offsets = nil
 	}
 	isRepetitionDue := len(current.Offsets) > 0 && w.host.Now()-w.sentAt >= withdrawalRepeatInterval
-	isDue := isOverdue && (isRepetitionDue || !slices.Equal(current.Offsets, w.sent.Offsets))
+	needsCorrection := slices.ContainsFunc(w.sent.Offsets, func(offset block.Offset) bool { return !unused.Contains(offset) })
+	isDue := needsCorrection || (isOverdue && (isRepetitionDue || !slices.Equal(current.Offsets, w.sent.Offsets)))
 	if isDue && w.host.IsEligible() && w.host.Network.DrawFloodDelay() == 0 {
 		w.sent, w.sentAt = current, w.host.Now()
 		w.host.Counters.Increment("claims.withdrawals_sent")

@@ -141,6 +141,16 @@ func TestReachableHolderWithdrawsItsEntryWithoutAQuorum(t *testing.T) {
 	holder.Kernel.Configured.Add(offset)
 	holder.Node.Allocator.Quarantine.AwaitScan(func() {})
 	requireListed()
+
+	// N680: the holder's new process does not know what it has withdrawn.
+	holder.Kernel.Configured.Remove(offset)
+	cluster.RunFor(time.Minute)
+	require.False(t, owner.Node.Allocator.HasHold(hold.ListedHolder, offset))
+	holder.Crash()
+	holder.Kernel.Configured.Add(offset)
+	holder.Start()
+	requireListed()
+
 	holder.Kernel.Configured.Remove(offset)
 	cluster.RunFor(5 * time.Minute)
 	require.True(t, owner.Node.Replica.Epoch(holder.ID().Domain).CollectUnowned(holder.ID()).Contains(offset))
