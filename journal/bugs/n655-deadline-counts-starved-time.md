@@ -9,3 +9,5 @@
 **Fix.** Such a request waits on, unless the host knows that it lacks a donor. [The design](../starved-deadline.md) has the traces, the failed attempts and the costs.
 
 **Tests.** `TestOnlyAStarvedHostWaitsForAGrantBeyondItsDeadline`, `TestStarvedHostWithoutADonorRefusesOnTime`, `TestRequestThatOutlastsItsDeadlineKeepsTimeForItsSync`, `TestRequestThatTheEventLoopHasNotSeenOutlastsItsDeadline`, `TestStarvedHostAsksACallerWithASendTimeToRepeatItsRequest`, `TestAddRepeatsARequestWhoseGrantIsPending` and `TestAllocationIsRepeatedOnlyWhileItsGrantIsPending`.
+
+**A data race in the fix.** After a timeout, the caller read the queued request while the event loop wrote its callback. The race detector found it in `TestARequestOutlastsAPauseOfItsHost`. The loop now writes a copy.

@@ -148,6 +148,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		isEnqueued.Store(true)
+		queued := queued // After a timeout, the caller's goroutine reads the original.
 		queued.Done = func(assigned allocator.Allocation, err error) {
 			allocation, refusal = assigned, p.rollback.runUnlessSuperseded(c.ID, c.number, func() error { return p.explainShortage(err) })
 			p.rollback.endRequest(c.ID, assigned, false)
