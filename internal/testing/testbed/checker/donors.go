@@ -103,10 +103,12 @@ func (f *donorFinder) findSupply(recipient *host, refused request) supply {
 	return supply{}
 }
 
-// sumHosts needs the hosts' own counts only if some host was out of reach, because the history does not say who owned what.
+// sumHosts returns the larger of two lower bounds. The samples of a host without a grant prove its count. The requests
+// prove a count for the whole fleet, but not who owned what, so they only limit the other samples if a host was out of reach.
 func (f *donorFinder) sumHosts(recipient *host, pool string, window Interval) supply {
 	found := supply{isWholeFleet: true}
 	hadQuorum := map[location]bool{}
+	provenCount := 0
 	for _, h := range f.run.hosts {
 		if h.stateLosses.overlapsInterval(Interval{-never, window.Until}) {
 			found.isWholeFleet = false
@@ -124,12 +126,15 @@ func (f *donorFinder) sumHosts(recipient *host, pool string, window Interval) su
 		}
 		if count := max(0, f.boundFreeCount(h, pool, window)); hadQuorum[key] {
 			found.freeCount += count
+			if samples := h.listSamplesAround(window); samples[0].grantCount == samples[len(samples)-1].grantCount {
+				provenCount += count
+			}
 		} else {
 			found.withoutQuorumCount, found.isWholeFleet = found.withoutQuorumCount+count, false
 		}
 	}
 	if unheldCount := f.getUses().countUnheld(pool, window); found.isWholeFleet || unheldCount < found.freeCount {
-		found.freeCount = unheldCount
+		found.freeCount = max(unheldCount, provenCount)
 	}
 	return found
 }

@@ -29,12 +29,12 @@ func (b *historyBuilder) addRefusedClaim() {
 	b.records[len(b.records)-2].Claimed = buildAddress(9)
 }
 
-func TestRefusalInAConnectedFleetIsJudgedByTheRequestsAlone(t *testing.T) {
+func TestRefusalInAConnectedFleetIsJudgedByTheRequests(t *testing.T) {
 	const needless = "refusal/needless"
 	runCases(t, []historyCase{
 		{"full block", "", func(b *historyBuilder) {
 			b.fillBlock(255)
-			b.addRefusal(5, 0)
+			b.addRefusal(5, 1)
 		}},
 		{"last free address, which no sample shows", needless, func(b *historyBuilder) {
 			b.fillBlock(254)
@@ -123,6 +123,38 @@ func TestRefusalBesideASilentHostIsJudgedByTheSamples(t *testing.T) {
 			c.build(b)
 			require.Equal(t, c.expected, listViolations(b.checkHistory(t)))
 		})
+	}
+}
+
+func TestPendingRequestsDoNotHideADonorsSampledAddresses(t *testing.T) {
+	for name, addStart := range map[string]func(b *historyBuilder, index int){
+		"lost connection": func(b *historyBuilder, index int) {
+			b.addRequest(trace.Allocate, "x", fmt.Sprint("pending", index), 2, localapi.ConnectionLost)
+		},
+		"late reply": func(b *historyBuilder, index int) {
+			b.addAllocation("x", fmt.Sprint("pending", index), 9, byte(205+index)).Duration = toOffset(6)
+		},
+	} {
+		for _, hasSilentHost := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", hasSilentHost=", hasSilentHost), func(t *testing.T) {
+				b := newHistoryBuilder("x", "y", "z")
+				b.addSample("z", 7, 0, 0)
+				b.addSample("z", 11, 0, 0)
+				if hasSilentHost {
+					b.addFault(trace.Pause, "z", 8)
+					b.addFault(trace.Resume, "z", 9)
+				}
+				b.fillBlock(205)
+				b.addFault(trace.Restart, "x", 2)
+				b.addServing("x", 3)
+				for index := range 50 {
+					addStart(b, index)
+					b.addRequest(trace.Release, "x", fmt.Sprint("pending", index), 40, localapi.OK)
+				}
+				b.addRefusal(50, 0)
+				require.Equal(t, "refusal/needless", listViolations(b.checkHistory(t)))
+			})
+		}
 	}
 }
 
