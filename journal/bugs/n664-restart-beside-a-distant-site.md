@@ -8,8 +8,8 @@
 
 **Fix.** A request that arrives within 1.5 s of the daemon's start gets its whole timeout. When the only link opens, the host orders from that peer without a probe.
 
-**Test.** `TestRestartedHostGetsAddressesOverItsFirstDistantLink` fails without either part. The tester's script, at 300 ms, served all starts in one of two restarts, after 1.22 s.
+**Test.** `TestRestartedHostGetsAddressesOverItsFirstDistantLink` fails without either part. At a round trip of 260 ms, it requires that no refusal comes early, and that at most 78 of 160 restarts have one: 57 do, and 100 without the order. Its first version required success after each link within 0.8 s, which held only for its six seeds. The tester's script, at 300 ms, served all starts in one of two restarts, after 1.22 s.
 
 **Cost.** In the first 1.5 s after its start, a host that is cut off refuses after 1.45 s instead of 0.85 s.
 
-**Still open.** A handshake and an order need four round trips, so no start is served in time from about 360 ms. Below that, the first link is often late: in the simulator it took 0.6 to 1.2 s at a round trip of 220 ms, and 1 of 8 restarts had a refusal; at 260 ms, 3 of 8; at 300 ms, 6 of 8. Ordering from another site at once would help there, but every host of a mass restart would then cause exports. That was not built. `TestRestartedHostGetsAddressesFromASite400MillisecondsAway` is the expected failure.
+**Still open.** A handshake and an order need four round trips, so no start is served in time from about 360 ms. Below that, the first link is often late: in the simulator it took 0.6 to 1.2 s at a round trip of 220 ms. Of 130 restarts, 1 had a refusal at 100 ms, 1 at 140 ms and 11 at 200 ms; about a third did at 260 ms. Some of those had a link after 0.55 s, and their cause is not traced. Ordering from another site at once would help there, but every host of a mass restart would then cause exports. That was not built. `TestRestartedHostGetsAddressesFromASite400MillisecondsAway` and `TestRestartedHostGetsAddressesFromADistantSiteAfterEveryRestart` are the expected failures.
