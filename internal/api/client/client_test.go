@@ -13,14 +13,19 @@ import (
 	"ringlet/internal/api"
 )
 
-func TestResetConnectionIsNotReportedAsEOF(t *testing.T) {
+func listenInRuntimeDirectory(t *testing.T) (string, net.Listener) {
 	// The path of t.TempDir can be too long for a socket.
 	directory, err := os.MkdirTemp("", "ringlet-")
 	require.NoError(t, err)
-	defer os.RemoveAll(directory)
+	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", api.GetSocketPath(directory))
 	require.NoError(t, err)
-	defer listener.Close()
+	t.Cleanup(func() { _ = listener.Close() })
+	return directory, listener
+}
+
+func TestResetConnectionIsNotReportedAsEOF(t *testing.T) {
+	directory, listener := listenInRuntimeDirectory(t)
 	go func() {
 		if connection, err := listener.Accept(); err == nil {
 			_, _ = connection.Read(make([]byte, 1))
@@ -31,12 +36,7 @@ func TestResetConnectionIsNotReportedAsEOF(t *testing.T) {
 }
 
 func TestAllocationIsRepeatedOnlyWhileItsGrantIsPending(t *testing.T) {
-	directory, err := os.MkdirTemp("", "ringlet-")
-	require.NoError(t, err)
-	defer os.RemoveAll(directory)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", api.GetSocketPath(directory))
-	require.NoError(t, err)
-	defer listener.Close()
+	directory, listener := listenInRuntimeDirectory(t)
 	go func() {
 		_ = fasthttp.Serve(listener, func(request *fasthttp.RequestCtx) {
 			request.SetStatusCode(fasthttp.StatusServiceUnavailable)
@@ -47,6 +47,6 @@ func TestAllocationIsRepeatedOnlyWhileItsGrantIsPending(t *testing.T) {
 			}
 		})
 	}()
-	_, err = New(directory).Allocate(t.Context(), "web", netip.Addr{})
+	_, err := New(directory).Allocate(t.Context(), "web", netip.Addr{})
 	require.ErrorContains(t, err, "final")
 }

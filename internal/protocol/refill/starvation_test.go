@@ -20,24 +20,13 @@ func starveHost(cluster *simulator.Cluster, host *simulator.Host) {
 	cluster.AfterFunc(100*time.Millisecond, func() { starveHost(cluster, host) })
 }
 
-// delayOwnOrders delays each order of requester.
-func delayOwnOrders(cluster *simulator.Cluster, requester *simulator.Host, delay time.Duration) {
-	cluster.InterceptMessage = func(message *simulator.Message) {
-		if message.Kind == messaging.KindOrder && message.From == requester {
-			cluster.AfterFunc(delay, message.Deliver)
-		} else {
-			message.Deliver()
-		}
-	}
-}
-
 func TestOnlyAStarvedHostWaitsForAGrantBeyondItsDeadline(t *testing.T) {
 	t.Parallel()
 	for _, isStarved := range []bool{false, true} {
 		cluster, _, others := startWithMatchmakers(t, "10.32.0.0/20", 70)
 		host := others[0]
 		cluster.Options.AllowsLateReplies = isStarved
-		if delayOwnOrders(cluster, host, 2500*time.Millisecond); isStarved {
+		if delayOrders(cluster, host, 2500*time.Millisecond); isStarved {
 			starveHost(cluster, host)
 		}
 		startCount := refilltest.CountFree(host) + 200
