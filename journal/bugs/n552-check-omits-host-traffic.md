@@ -13,3 +13,5 @@
 **Cost.** One comparison of an interface's name for each arriving packet, and a set lookup for each from the tunnel. The check sends half as many packets again.
 
 **Remainder.** A rule that ignores the mark still drops the packets, which the check reports. With `own` or `all`, the check sends from a host only in the family of its advertised address, since nothing says that it has a routed address of the other.
+
+**Still open.** A router can send the reply to an unmasqueraded container to another host, which passes it on through the tunnel. Its source is no member, so it gets no mark, and even a rule that includes the mark drops it. A route through the tunnel for every source would end the rule's protection against forged sources there. `TestRelayedReplyToARoutedPoolPassesAStrictFirewall` is the expected failure.

@@ -14,4 +14,4 @@ That left other clients with a route to the container, and members with `own` or
 
 **Cost.** One update of a hash set for each such connection; not measured. A late FIN of a masqueraded connection to such a machine has the container's address.
 
-**Remainder.** The set holds 65,535 machines, and starts empty after a flush of the firewall or a change of the address plan.
+**Remainder.** The set holds 65,535 machines, and starts empty after a flush of the firewall or a change of the address plan. Copying the set into the new table would not cover a flush, and was not built. `TestRoutedClientReceivesTheFINOfAnUntrackedConnectionAfterTheRulesAreReplaced` is the expected failure.

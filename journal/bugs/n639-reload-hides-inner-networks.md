@@ -14,4 +14,4 @@
 
 **Cost.** One request for each other interface and destination, and none for a container's first ADD.
 
-**Remainder.** An inner network behind a bare veth interface looks like another plugin's network, so the table still hides it after a reload.
+**Remainder.** An inner network behind a bare veth interface looks like another plugin's network, so the table still hides it after a reload. Omitting veth interfaces too would send the replies to another plugin's network through the wrong interface, which the test above forbids. `TestInterfaceWithTheDefaultRouteRepliesToAnEarlierInnerNetworkBehindAVeth` is the expected failure.

@@ -69,12 +69,7 @@ var matrixNetworks = []matrixNetwork{
 			ip -6 route add %[2]s/64 via 2001:db8:c::1 table 52; ip -6 rule add priority 5270 table 52
 			ip route add default via 198.18.0.1 table 100; ip rule add priority 100 from 198.18.0.2 table 100`, ipv4Racks[0], ipv6Racks[0]))
 	}},
-	{name: "StrictFirewall", needsEqualModes: true, isCutBySwitch: netip.Addr.Is6, configure: func(f *matrixFleet) {
-		for _, local := range f.hosts {
-			local.namespace.Run("nft", `add table inet strict { chain arrived { type filter hook prerouting priority mangle + 10;
-				icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } accept; fib saddr . mark . iif oif missing drop; }; }`)
-		}
-	}},
+	{name: "StrictFirewall", needsEqualModes: true, isCutBySwitch: netip.Addr.Is6, configure: (*matrixFleet).addStrictFirewalls},
 	{name: "Layer3VPN", configure: (*matrixFleet).moveIntoVPN},
 }
 
@@ -135,6 +130,26 @@ func runMatrixRow(t *testing.T, network matrixNetwork) {
 			f.requireClosedTunnel()
 		}
 	}
+}
+
+func TestRelayedReplyToARoutedPoolPassesAStrictFirewall(t *testing.T) {
+	runIsolated(t, append([]string{"ip6tables"}, tunnelPrograms...), func() {
+		f := startMatrixFleet(t, matrixNetwork{hasRoutedPool: true})
+		runCommand(t, "nft", "flush chain inet router routed")
+		for _, flag := range []string{"--accept-vxlan", "--install-routes=vxlan"} {
+			for _, local := range f.hosts {
+				local.restartWithFlags(flag)
+			}
+		}
+		dialOutside := func(client *rackHost, timeout time.Duration) error {
+			_, err := dialEchoServer(t, client.container, f.outside, ipv4Racks[0]+"99", timeout)
+			return err
+		}
+		require.NoError(t, dialOutside(f.hosts[2], waitTimeout))
+		f.addStrictFirewalls()
+		require.NoError(t, dialOutside(f.hosts[0], waitTimeout), "the first host's replies are not relayed")
+		knownbug.ExpectFailure(t, "N552", dialOutside(f.hosts[2], 2*time.Second), "i/o timeout")
+	})
 }
 
 // exchangeBytes names each of connections that has failed.
@@ -254,6 +269,13 @@ func bindUDP(t *testing.T, namespace netnstest.Namespace, address string) (socke
 	})
 	t.Cleanup(func() { _ = socket.Close() })
 	return socket
+}
+
+func (f *matrixFleet) addStrictFirewalls() {
+	for _, local := range f.hosts {
+		local.namespace.Run("nft", `add table inet strict { chain arrived { type filter hook prerouting priority mangle + 10;
+			icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } accept; fib saddr . mark . iif oif missing drop; }; }`)
+	}
 }
 
 // addSecondUplink links local to the router once more, and then runs routeScript on it. The router keeps using the first link.

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"ringlet/internal/platform/netns/netnstest"
+	"ringlet/internal/testing/knownbug"
 )
 
 // countPackets adds a counter of the arriving IPv4 packets that match. The result lists it.
@@ -164,29 +165,51 @@ func TestConnectivityCheckCoversTrafficFromHosts(t *testing.T) {
 	})
 }
 
+// readFromClosedUntrackedConnection returns the error of a routed client's read, after the container's host has
+// forgotten the connection and the container has closed it.
+func readFromClosedUntrackedConnection(t *testing.T, timeout time.Duration, beforeClose func(*rackHost)) error {
+	local := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")[0]
+	client, serverAddress := createMachine(t, "client", ipv4Racks[0]+"99"), local.containerAddresses[0]
+	client.Run("ip", "route", "add", fleetBlock, "via", local.address)
+	waitForExchange(t, client, local.container, serverAddress)
+	var listener net.Listener
+	var connection net.Conn
+	runInNamespace(t, local.container, func() (err error) {
+		listener, err = net.Listen("tcp", serverAddress+":0")
+		return err
+	})
+	runInNamespace(t, client, func() (err error) {
+		// A keepalive would create a new conntrack entry.
+		connection, err = (&net.Dialer{KeepAlive: -1}).Dial("tcp", listener.Addr().String())
+		return err
+	})
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	beforeClose(local)
+	runInNamespace(t, local.namespace, func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
+	require.NoError(t, errors.Join(accepted.Close(), listener.Close(), connection.SetDeadline(time.Now().Add(timeout))))
+	_, err = connection.Read(make([]byte, 1))
+	require.NoError(t, connection.Close())
+	return err
+}
+
 func TestRoutedClientReceivesTheFINOfAnUntrackedConnection(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {
-		local := startRacks(t, ipv4Racks, "--install-routes", "auto", "--masquerade")[0]
-		client, serverAddress := createMachine(t, "client", ipv4Racks[0]+"99"), local.containerAddresses[0]
-		client.Run("ip", "route", "add", fleetBlock, "via", local.address)
-		waitForExchange(t, client, local.container, serverAddress)
-		var listener net.Listener
-		var connection net.Conn
-		runInNamespace(t, local.container, func() (err error) {
-			listener, err = net.Listen("tcp", serverAddress+":0")
-			return err
+		require.ErrorIs(t, readFromClosedUntrackedConnection(t, waitTimeout, func(*rackHost) {}), io.EOF)
+	})
+}
+
+func TestRoutedClientReceivesTheFINOfAnUntrackedConnectionAfterTheRulesAreReplaced(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		err := readFromClosedUntrackedConnection(t, 2*time.Second, func(local *rackHost) {
+			local.namespace.Run("nft", "delete table ip ringlet")
+			waitUntil(t, "the daemon has restored its table", func() bool {
+				return local.namespace.Command("nft", "list chain ip ringlet drop_invalid").Run() == nil
+			})
 		})
-		runInNamespace(t, client, func() (err error) {
-			// A keepalive would create a new conntrack entry.
-			connection, err = (&net.Dialer{KeepAlive: -1}).Dial("tcp", listener.Addr().String())
-			return err
-		})
-		accepted, err := listener.Accept()
-		require.NoError(t, err)
-		runInNamespace(t, local.namespace, func() error { return netlink.ConntrackTableFlush(netlink.ConntrackTable) })
-		require.NoError(t, errors.Join(accepted.Close(), listener.Close(), connection.SetDeadline(time.Now().Add(waitTimeout))))
-		_, err = connection.Read(make([]byte, 1))
-		require.ErrorIs(t, err, io.EOF)
-		require.NoError(t, connection.Close())
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "N615", err, "i/o timeout")
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/knownbug"
 )
 
 // attachInterface adds a pair whose address is 10.blockIndex.0.9, with a default route and one to its block.
@@ -80,4 +82,13 @@ func TestLaterInterfaceLeavesAnInheritedDefaultRoute(t *testing.T) {
 	first.detachPair()
 	f.attachInterface("eth2", 1)
 	require.NoError(t, f.checkRoute("198.51.100.1", "eth1"))
+}
+
+func TestInterfaceWithTheDefaultRouteRepliesToAnEarlierInnerNetworkBehindAVeth(t *testing.T) {
+	f := newFixture(t)
+	f.runInContainer("ip link add inner0 up type veth peer name inner1")
+	f.runInContainer("ip address add 172.17.0.1/16 dev inner0")
+	f.attachInterface("eth0", 1)
+	require.NoError(t, f.checkRoute("172.17.0.2", "inner0"))
+	knownbug.ExpectFailure(t, "N639", f.checkRoute("172.17.0.2 from 10.1.0.9", "inner0"), "dev eth0")
 }
