@@ -1,6 +1,7 @@
 package verification_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/verification"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -71,4 +73,26 @@ func TestStallsDoNotProlongTheWaitForTheCheckpoint(t *testing.T) {
 	}
 	require.True(t, host.Node.Verifier.IsConfirmed())
 	require.NotZero(t, host.Node.Allocator.Counts().Deferred)
+}
+
+// Each round trip of the handshakes, the catch-ups and the requests waits for the daemon's next time slice.
+func TestHostOfASaturatedMachineServesWithinPeerTimeout(t *testing.T) {
+	t.Parallel()
+	const period, timeSlice = time.Second, 100 * time.Microsecond
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18", AllowsLateReplies: true}, 30)
+	host := cluster.Hosts[29]
+	host.CutPower()
+	cluster.RunFor(time.Minute)
+	host.Start()
+	startedAt := cluster.Now()
+	for !host.IsServing() {
+		require.Less(t, cluster.Now()-startedAt, time.Minute)
+		host.Stall(period - timeSlice)
+		cluster.RunUntil(period, host.IsServing)
+	}
+	var err error
+	if elapsed := cluster.Now() - startedAt; elapsed > verification.PeerTimeout {
+		err = fmt.Errorf("the host served only after %s", elapsed)
+	}
+	knownbug.ExpectFailure(t, "N675", err, "served only after")
 }
