@@ -18,7 +18,7 @@ const maxSharedPoolRequestCount = 16
 // pairState relates an IPv6 request to the IPv4 request of its endpoint. Docker creates one
 // endpoint of a network at a time, IPv4 first, so that is the latest one of some IPv4 pool.
 //
-// An --ip6 may use the allocation of that request if it has the same offset. Docker does not say
+// An --ip6 may use the allocation of that --ip if it has the same offset. Docker does not say
 // which pools form one network, so a shared allocation lasts until both addresses are released.
 type pairState struct {
 	mutex sync.Mutex
@@ -28,11 +28,9 @@ type pairState struct {
 }
 
 type ipv4Request struct {
-	id                      string
-	offset                  block.Offset
-	isClaim, hasKnownEngine bool
-	// precedesIPv6 means that an IPv6 request has followed, which may have completed the endpoint.
-	precedesIPv6 bool
+	id                         string
+	offset                     block.Offset
+	isPairable, hasKnownEngine bool
 }
 
 type sharedAllocation struct {
@@ -52,17 +50,6 @@ func (s *pairState) recordIPv4(poolID string, latest ipv4Request) {
 		maxCount = maxSharedPoolRequestCount
 	}
 	s.latestByPoolID[poolID] = requests[max(len(requests)-maxCount, 0):]
-}
-
-// recordIPv6 follows an IPv6 request. preceding is the result of listLatest at its start.
-func (s *pairState) recordIPv6(preceding []ipv4Request) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, requests := range s.latestByPoolID {
-		for index, latest := range requests {
-			requests[index].precedesIPv6 = latest.precedesIPv6 || slices.Contains(preceding, latest)
-		}
-	}
 }
 
 func (s *pairState) removePool(poolID string) {
@@ -86,10 +73,10 @@ func (r ipv4Request) findStarting(host Host) (_ allocator.Allocation, isStarting
 	return holders[0], !holders[0].Namespace.IsKnown()
 }
 
-// consumeIPv4Request reports whether an --ip6 at offset shares the IPv4 allocation of its endpoint.
-func (s *pairState) consumeIPv4Request(offset block.Offset, host Host) bool {
+// consumeIPv4Claim reports whether an --ip6 at offset shares the allocation of its --ip.
+func (s *pairState) consumeIPv4Claim(offset block.Offset, host Host) bool {
 	for _, latest := range s.listLatest() {
-		if latest.offset != offset || (latest.precedesIPv6 && !latest.isClaim) {
+		if latest.offset != offset || !latest.isPairable {
 			continue
 		}
 		if _, isStarting := latest.findStarting(host); isStarting {
