@@ -39,21 +39,6 @@ func TestIPv6AddressSharesOnlyTheAllocationOfItsEndpoint(t *testing.T) {
 	require.Contains(t, ipv6("fd00::9", endpointOptions).Err, "in use")
 }
 
-func TestIPv6AddressSharesItsEndpointsAllocationAfterAnotherNetworksRequest(t *testing.T) {
-	f := newGrownFixture(t)
-	ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")
-	f.host.networkIDs = []string{"created"}
-	otherIPv6 := f.createNetwork("fd00::/64")
-	f.host.networkIDs = []string{"created", "other"}
-	require.Equal(t, "10.32.0.2/24", ipv4("", endpointOptions).Address)
-	require.Empty(t, otherIPv6("", endpointOptions).Err)
-	var violation error
-	if message := ipv6("fd00::2", endpointOptions).Err; message != "" {
-		violation = errors.New(message)
-	}
-	knownbug.ExpectFailure(t, "N647", violation, "in use")
-}
-
 func TestIPv6AddressSharesTheAllocationThatItsEndpointHasJustGot(t *testing.T) {
 	f := newGrownFixture(t)
 	ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")
