@@ -28,7 +28,9 @@ type baseline struct {
 	acknowledgements map[hostid.Node]acknowledgement
 	// unconfirmed holds the answer of each node that is still awaited, and whose latest answer was an unconfirmed one.
 	unconfirmed map[hostid.Node]*recoveryAnswer
-	additions   addedLines
+	// confirmed holds each other node that has answered since the reading, with or without an acknowledgement.
+	confirmed map[hostid.Node]bool
+	additions addedLines
 }
 
 type acknowledgement struct{ needsInspection bool }
@@ -72,7 +74,7 @@ func newBaseline(s *step) *baseline {
 	b := &baseline{
 		closed: s.poll.closed, nodes: map[string][]hostid.Node{}, unassigned: maps.Clone(s.poll.known),
 		acknowledgements: map[hostid.Node]acknowledgement{}, additions: addedLines{acknowledgedCounts: map[string]int{}},
-		unconfirmed: map[hostid.Node]*recoveryAnswer{},
+		unconfirmed: map[hostid.Node]*recoveryAnswer{}, confirmed: map[hostid.Node]bool{},
 	}
 	for line, machines := range s.machines {
 		for _, listed := range machines {
@@ -107,11 +109,13 @@ func (b *baseline) recordAnswers(s *step) (isValid bool) {
 	for node, answer := range s.poll.unconfirmed {
 		if latest, found := b.acknowledgements[node]; !found || latest.needsInspection {
 			b.unconfirmed[node] = answer
+			delete(b.confirmed, node)
 		}
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.poll.answers)) {
 		answer := s.poll.answers[node]
 		delete(b.unconfirmed, node)
+		b.confirmed[node] = true
 		namesakes := b.nodes[normalizeLine(answer.Name)]
 		if index := slices.Index(namesakes, 0); index >= 0 && b.unassigned[node] && !answer.HasLeft {
 			namesakes[index] = node
@@ -124,11 +128,16 @@ func (b *baseline) recordAnswers(s *step) (isValid bool) {
 	return b.closed.covers(collectClosedState(s.replica, s.poll.answers))
 }
 
+// isPending reports whether the release waits for node. A host that needs an inspection must answer the step that releases.
+func (b *baseline) isPending(node hostid.Node, s *step) bool {
+	latest, found := b.acknowledgements[node]
+	return !found || (latest.needsInspection && s.poll.answers[node] == nil)
+}
+
 // countPending returns the number of occurrences of line that the release waits for.
-// A host that needs an inspection must answer the step that releases.
 func (b *baseline) countPending(line string, s *step) (count int) {
 	for _, node := range b.nodes[line] {
-		if latest, found := b.acknowledgements[node]; !found || (latest.needsInspection && s.poll.answers[node] == nil) {
+		if b.isPending(node, s) {
 			count++
 		}
 	}

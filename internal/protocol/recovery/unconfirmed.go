@@ -50,7 +50,7 @@ func (p *fleetPoll) collectAllAnswers() map[hostid.Node]*recoveryAnswer {
 }
 
 // sendInventoryProofs answers the unconfirmed hosts if no other machine is awaited: all have answered this
-// step, or since the baseline's reading have acknowledged the closures or answered while they were unconfirmed.
+// step, or since the baseline's reading have acknowledged the closures or answered.
 func (s *step) sendInventoryProofs(inventory []string) {
 	if len(s.poll.unconfirmed) == 0 {
 		return
@@ -72,10 +72,7 @@ func (s *step) sendInventoryProofs(inventory []string) {
 	}
 	isComplete := !slices.ContainsFunc(slices.Collect(maps.Values(silentCounts)), func(count int) bool { return count > 0 })
 	if current := s.progress.baseline; current != nil && !isComplete {
-		unconfirmed, _ := pairInventory(inventory, current.unconfirmed)
-		isComplete = !slices.ContainsFunc(current.listPendingLines(s), func(line string) bool {
-			return current.countPending(line, s) > len(slices.DeleteFunc(unconfirmed[line], func(listed *machine) bool { return listed.answer == nil }))
-		})
+		isComplete = !current.hasSilentMachine(inventory, s)
 	}
 	if !isComplete || len(unlisted) > 0 {
 		return
@@ -84,6 +81,24 @@ func (s *step) sendInventoryProofs(inventory []string) {
 		s.environment.Counters.Increment("recovery.inventory_proofs_sent")
 		s.network.Send(node, messaging.KindInventoryProof, inventoryProof{s.poll.unconfirmed[node].Token})
 	}
+}
+
+// hasSilentMachine reports whether a machine of b has neither acknowledged nor answered. A proof must not
+// await an acknowledgement: that takes a round, which may need the vote of an unconfirmed host.
+func (b *baseline) hasSilentMachine(inventory []string, s *step) bool {
+	unconfirmed, _ := pairInventory(inventory, b.unconfirmed)
+	for line, nodes := range b.nodes {
+		silentCount := 0
+		for _, node := range nodes {
+			if b.isPending(node, s) && !b.confirmed[node] {
+				silentCount++
+			}
+		}
+		if silentCount > len(slices.DeleteFunc(unconfirmed[line], func(listed *machine) bool { return listed.answer == nil })) {
+			return true
+		}
+	}
+	return false
 }
 
 // explainUnconfirmedWaits changes the reason of each wait for a machine that is not silent, but has answered while it was unconfirmed.

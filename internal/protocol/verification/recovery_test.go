@@ -215,3 +215,34 @@ func TestEarlierAnswerOfAnUnconfirmedMachineExposesAnImage(t *testing.T) {
 	restored.RestoreOldDisk(image)
 	requireStaleBeforeServing(t, cluster, restored)
 }
+
+// The depot answers every step, but its acknowledgement needs a round, and so the borrowed voter that is in repair.
+func TestAnswerOfAHostThatCannotAcknowledgeCountsForTheProof(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 11, 1)
+	cluster.RunFor(10 * time.Second)
+	depot := sites[1][0]
+	var borrowed, others []*simulator.Host
+	for _, host := range sites[0] {
+		if slices.Contains(depot.Node.Replica.Epoch(depot.ID().Domain).Voters, host.ID()) {
+			borrowed = append(borrowed, host)
+		} else {
+			others = append(others, host)
+		}
+	}
+	require.Len(t, borrowed, 2)
+	repairedVoter, repairedHost := borrowed[0], others[0]
+	simulator.DestroyHosts(slices.Concat(borrowed[1:], others[3:])...)
+	repairedVoter.CutPower()
+	repairedHost.CutPower()
+	call := depot.RecoverWith(simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: 10 * time.Minute})
+	cluster.RunFor(15 * time.Second)
+	require.False(t, runForAMinute(cluster, repairedVoter), "repairedHost has not answered")
+	require.True(t, runForAMinute(cluster, repairedHost))
+	require.True(t, runForAMinute(cluster, repairedVoter))
+	// One voter of the depot has rebooted and another is destroyed, so its domain is closed too, which every machine acknowledges.
+	require.EqualValues(t, 2, depot.Node.Replica.Closures().Count())
+	rebootAfterLongDowntime(repairedHost)
+	require.NoError(t, call.Wait().Err)
+	require.NoError(t, repairedHost.AllocateNext().Wait().Err)
+}

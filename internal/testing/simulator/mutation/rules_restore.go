@@ -68,6 +68,8 @@ var restoreMutations = []Mutation{
 		returnEarly("protocol/verification/quorum.go", "hasCurrentWitnesses() bool", "true")),
 	removeTestedRule("silent-machine-completes-inventory", selectVerificationTest("TestRefusedRecoveryConfirmsNoImage"),
 		Edit{"protocol/recovery/unconfirmed.go", "return count > 0", "return false"}),
+	removeTestedRule("baseline-proves-a-silent-machine", selectVerificationTest("TestAnswerOfAHostThatCannotAcknowledge"),
+		returnEarly("protocol/recovery/unconfirmed.go", "hasSilentMachine(inventory []string, s *step) bool", "false")),
 	removeTestedRule("domain-without-space-confirms", selectVerificationTest("TestForcedRecoveryConfirmsNoImage|AnotherSiteConfirmsNoImage|NewSiteConfirmNoImage"),
 		returnEarly("protocol/verification/quorum.go", "isEstablished(newest *epoch.Epoch) bool", "true")),
 	removeTestedRule("any-domain-stands-for-its-site", selectVerificationTest("ASecondDomainConfirmNoImage|TestSmallerDomain"),
