@@ -104,6 +104,45 @@ func TestSwitchToTheTunnelKeepsAMasqueradedConnection(t *testing.T) {
 	})
 }
 
+func TestSwitchToTheTunnelKeepsAMasqueradedConnectionToAMember(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto")
+		local, neighbor := hosts[0], hosts[1]
+		const masquerade = "iptables -t nat -I POSTROUTING -p tcp -s $0 -d $1 -j MASQUERADE --to-ports $2"
+		local.namespace.Run("sh", "-ec", masquerade, local.containerAddresses[0], neighbor.address, "2000")
+		waitForExchange(t, local.container, neighbor.namespace, neighbor.address)
+		connection := openEchoConnection(t, local.container, neighbor.namespace, neighbor.address)
+		// A new conntrack entry gets another source port, as with --random-fully.
+		local.namespace.Run("sh", "-ec", masquerade, local.containerAddresses[0], neighbor.address, "2001")
+		for _, switched := range []*rackHost{local, neighbor} {
+			switched.restartWithFlags("--install-routes", "vxlan")
+			require.NoError(t, connection.exchangeByte(time.Minute))
+		}
+		require.Contains(t, local.namespace.Run("ip", "route", "show", "table", "83", neighbor.address), "dev ringlet0")
+	})
+}
+
+// Docker gives a bridge such an address. It shares a longer prefix with the containers than the derived address does.
+func TestHostWithAnUnrelatedIPv6AddressReachesANeighborsContainer(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "auto")
+		local, neighbor := hosts[0], hosts[1]
+		address := neighbor.containerAddresses[1]
+		waitForExchange(t, local.namespace, neighbor.container, address)
+		unrelated := netip.MustParseAddr(address).As16()
+		unrelated[5] ^= 1
+		local.namespace.Run("sh", "-ec", "ip link add docker0 up type bridge; ip address add $0/64 dev docker0 nodad", netip.AddrFrom16(unrelated).String())
+		require.Contains(t, local.describeRoute(address), "src fd52:696e:676c:6574:")
+		openEchoConnection(t, local.namespace, neighbor.container, address).closeSockets()
+
+		t.Log("an address of the uplink is still preferred, and the labels end with the mode")
+		local.namespace.Run("ip", "address", "add", ipv6Racks[0]+"11/64", "dev", "uplink", "nodad")
+		require.Contains(t, local.describeRoute(address), "src "+ipv6Racks[0]+"11")
+		local.restartWithFlags("--install-routes", "all")
+		require.NotContains(t, local.namespace.Run("ip", "addrlabel", "list"), "label 82")
+	})
+}
+
 // Static routes on the router stand in for BGP.
 func TestRemovalOfTheTunnelKeepsAHostsIPv6Connection(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {

@@ -125,6 +125,9 @@ func (t *Table) FindPeerRoutes(prefix netip.Prefix) []Route {
 	return slices.DeleteFunc(routes, func(route Route) bool { return !route.Gateway.IsValid() })
 }
 
+// FindHostRoutes returns the installed routes of HostTable inside prefix.
+func (t *Table) FindHostRoutes(prefix netip.Prefix) []Route { return t.hostRoutes.listInside(prefix) }
+
 // RestoreRoutes adds the installed routes to each of prefixes again, and returns the first failure.
 func (t *Table) RestoreRoutes(prefixes []netip.Prefix) error {
 	var routes []Route

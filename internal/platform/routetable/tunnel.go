@@ -192,9 +192,9 @@ func (t *Table) setTunnelAddresses(deviceIndex int, ipv6Address netip.Addr) erro
 	return err
 }
 
-// RemoveTunnel deletes the interfaces with their routes and nexthop objects, and the rules of SetSourceRules.
+// RemoveTunnel deletes the interfaces with their routes and nexthop objects, the source rules and the address labels.
 func (t *Table) RemoveTunnel() error {
-	return errors.Join(t.deleteLink(vxlanName), t.SetSourceRules(nil))
+	return errors.Join(t.deleteLink(vxlanName), t.SetSourceRules(nil), t.SetAddressLabels(nil))
 }
 
 // SetSourceRules makes the packets from sources that have HostRouteMark consult HostTable before the main table. With

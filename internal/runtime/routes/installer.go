@@ -142,11 +142,8 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 	if ownership.HasLeft {
 		err = i.table.RemoveNextHops()
 	}
-	applyRoutes := i.table.Apply
-	if !i.hasAppliedRoutes {
-		applyRoutes, i.hasAppliedRoutes = i.applyFirstRoutes, true
-	}
-	err = errors.Join(err, applyRoutes(ownership.Scope, desired))
+	err = errors.Join(err, i.moveRoutes(desired, i.table.FindPeerRoutes, func() error { return i.table.Apply(ownership.Scope, desired) }))
+	i.hasAppliedRoutes = true
 	if isComplete && i.config.HasTunnel() {
 		err = errors.Join(err, i.table.RemoveUnusedNextHops())
 	} else if isComplete {

@@ -14,19 +14,23 @@ import (
 
 // This file keeps established connections through a switch of the mode. See journal/mode-switch.md.
 
-// applyFirstRoutes installs the first routes after a start, which may have changed the mode. Another program's
-// masquerading binds a flow to its output interface, so the flows whose route moves into the tunnel are pinned first.
-func (i *installer) applyFirstRoutes(scope []netip.Prefix, desired []routetable.Route) error {
+// moveRoutes calls applyRoutes, which installs desired. The first routes after a start may have another mode than
+// those that findInstalled returns. Another program's masquerading binds a flow to its output interface, so the flows
+// whose route then moves into the tunnel are pinned first.
+func (i *installer) moveRoutes(desired []routetable.Route, findInstalled func(netip.Prefix) []routetable.Route, applyRoutes func() error) error {
+	if i.hasAppliedRoutes {
+		return applyRoutes()
+	}
 	var builder netipx.IPSetBuilder
 	usesTunnel := func(route routetable.Route) bool { return route.NextHopID != 0 }
 	for _, route := range desired {
-		if usesTunnel(route) && !slices.ContainsFunc(i.table.FindPeerRoutes(route.Prefix), usesTunnel) {
+		if usesTunnel(route) && !slices.ContainsFunc(findInstalled(route.Prefix), usesTunnel) {
 			builder.AddPrefix(route.Prefix)
 		}
 	}
 	moved, _ := builder.IPSet() // The prefixes are valid.
 	if len(moved.Ranges()) == 0 {
-		return i.table.Apply(scope, desired)
+		return applyRoutes()
 	}
 	i.tunnel.isSwitching = true
 	err := i.updateTunnelRules(nil, nil, false, false)
@@ -40,7 +44,7 @@ func (i *installer) applyFirstRoutes(scope []netip.Prefix, desired []routetable.
 			err = fmt.Errorf("keep the masqueraded connections that move into the tunnel: %w", err)
 		}
 	}
-	err = errors.Join(err, i.table.Apply(scope, desired))
+	err = errors.Join(err, applyRoutes())
 	i.tunnel.isSwitching = false
 	return errors.Join(err, i.updateTunnelRules(nil, nil, false, false))
 }

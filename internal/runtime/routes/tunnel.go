@@ -115,7 +115,20 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 			}
 		}
 	}
-	return i.updateHostRoutes(added, removed, ownership.HasAllMembers)
+	err := i.updateHostRoutes(added, removed, ownership.HasAllMembers)
+	if isReload {
+		err = errors.Join(err, i.table.SetAddressLabels(i.listLabeledPrefixes()))
+	}
+	return err
+}
+
+// listLabeledPrefixes makes the derived address the host's source for a neighbor's containers if the uplink has no
+// global IPv6 address. The kernel could otherwise select one of another interface, to which the neighbor has no route.
+func (i *installer) listLabeledPrefixes() []netip.Prefix {
+	if i.config.Mode != Auto || !i.tunnel.device.IPv6Address.IsValid() {
+		return nil
+	}
+	return append(slices.DeleteFunc(slices.Clone(i.blocks), func(block netip.Prefix) bool { return !isIPv6(block) }), routetable.HostAddressPrefix)
 }
 
 // updateHostRoutes adds the routing rules of a family with its first route. From a family's first rule until the
@@ -131,11 +144,13 @@ func (i *installer) updateHostRoutes(added, removed []netip.Addr, isComplete boo
 	for _, route := range routes {
 		t.hostRouteFamilies.addPrefix(route.Prefix)
 	}
-	err := i.table.ApplyHostRoutes(scope, routes)
-	if isComplete || t.hostRouteFamilies != previous {
-		err = errors.Join(err, i.table.SetSourceRules(slices.DeleteFunc(i.listContainerPrefixes(), t.hostRouteFamilies.lacksPrefix)))
-	}
-	return err
+	return i.moveRoutes(routes, i.table.FindHostRoutes, func() error {
+		err := i.table.ApplyHostRoutes(scope, routes)
+		if isComplete || t.hostRouteFamilies != previous {
+			err = errors.Join(err, i.table.SetSourceRules(slices.DeleteFunc(i.listContainerPrefixes(), t.hostRouteFamilies.lacksPrefix)))
+		}
+		return err
+	})
 }
 
 type addressFamilies struct{ hasIPv4, hasIPv6 bool }
