@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -119,6 +120,39 @@ func TestSwitchToTheTunnelKeepsAMasqueradedConnectionToAMember(t *testing.T) {
 			require.NoError(t, connection.exchangeByte(time.Minute))
 		}
 		require.Contains(t, local.namespace.Run("ip", "route", "show", "table", "83", neighbor.address), "dev ringlet0")
+	})
+}
+
+// A static route stands in for BGP. The neighbor's name resolves only after the first update of the routes.
+func TestSwitchToTheTunnelKeepsAMasqueradedConnectionIfANameResolvesLate(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		require.NoError(t, errors.Join(os.RemoveAll("/etc/resolv.conf"), os.RemoveAll("/etc/hosts")))
+		writeFile(t, "/etc/resolv.conf", "nameserver 127.0.0.1\n")
+		localAddress, neighborAddress, clientAddress := ipv4Racks[0]+"11", ipv4Racks[0]+"12", ipv4Racks[0]+"99"
+		hostsEntry := neighborAddress + " neighbor.test\n"
+		writeFile(t, "/etc/hosts", hostsEntry)
+		createRacks(t)
+		flags := []string{"--install-routes", "own", "--accept-vxlan", "--join", localAddress + ":6790", "--join", neighborAddress + ":6790"}
+		local, neighbor := newRackHost(t, localAddress, flags...), newRackHost(t, neighborAddress, append(flags, "--advertise", "neighbor.test:6790")...)
+		local.startDaemon()
+		neighbor.startDaemon()
+		local.runRinglet("init")
+		neighbor.waitUntilServing()
+		neighbor.attachContainer(neighborAddress, pluginCall{mainPlugin: vethPlugin})
+		address := neighbor.containerAddresses[0]
+		client := createMachine(t, "client", clientAddress)
+		const masquerade = "iptables -t nat -I POSTROUTING -p tcp -m mark --mark 0x4000 -j MASQUERADE --to-ports "
+		local.namespace.Run("sh", "-ec", `ip route add $2 via $3; iptables -t nat -A PREROUTING -s $0 -j MARK --set-mark 0x4000
+			iptables -t nat -A PREROUTING -s $0 -j DNAT --to $1; `+masquerade+"2000", clientAddress, address, fleetBlock, neighbor.address)
+		waitForExchange(t, client, neighbor.container, local.address)
+		connection := openEchoConnection(t, client, neighbor.container, local.address)
+		local.namespace.Run("sh", "-ec", masquerade+"2001")
+		writeFile(t, "/etc/hosts", "")
+		local.restartWithFlags("--install-routes", "vxlan")
+		local.waitForNotice("neighbor.test:6790 has not resolved")
+		writeFile(t, "/etc/hosts", hostsEntry)
+		waitUntil(t, "the route has moved", func() bool { return strings.Contains(local.describeRoute(address), "dev ringlet0") })
+		require.NoError(t, connection.exchangeByte(time.Minute))
 	})
 }
 

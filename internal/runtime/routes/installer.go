@@ -40,7 +40,7 @@ type installer struct {
 	unrouted        unroutedPeers
 	// hasUnreachablePeer means that a peer's endpoint has lacked a route since the last reload. No event announces a route with a gateway.
 	hasUnreachablePeer bool
-	hasAppliedRoutes   bool
+	startup            startupState
 }
 
 func (i *installer) updateRoutes(changes netwatch.Changes) Ownership {
@@ -119,6 +119,7 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 		return ownership, nil
 	}
 	i.unrouted.forgetPrefixes(ownership.Scope)
+	i.startup.beginUpdate(ownership.Hosts, changedEndpoints)
 	var err error
 	if i.config.HasTunnel() {
 		err = i.updateTunnel(ownership, isComplete, mayBeDamaged)
@@ -143,7 +144,7 @@ func (i *installer) applyOwnership(isComplete, mayBeDamaged bool) (Ownership, er
 		err = i.table.RemoveNextHops()
 	}
 	err = errors.Join(err, i.moveRoutes(desired, i.table.FindPeerRoutes, func() error { return i.table.Apply(ownership.Scope, desired) }))
-	i.hasAppliedRoutes = true
+	i.startup.finishUpdate(i.names)
 	if isComplete && i.config.HasTunnel() {
 		err = errors.Join(err, i.table.RemoveUnusedNextHops())
 	} else if isComplete {

@@ -105,6 +105,17 @@ func (r *resolver) expireNames() {
 	}
 }
 
+// collectEndpoints returns the endpoints that getAddress has looked up. The result is never nil.
+func (r *resolver) collectEndpoints() map[string]bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	endpoints := make(map[string]bool, len(r.entries))
+	for endpoint := range r.entries {
+		endpoints[endpoint] = true
+	}
+	return endpoints
+}
+
 // takeChangedEndpoints returns the endpoints whose address has changed since its last call.
 func (r *resolver) takeChangedEndpoints() (changed map[string]bool) {
 	r.mutex.Lock()

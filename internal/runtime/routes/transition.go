@@ -8,17 +8,43 @@ import (
 
 	"go4.org/netipx"
 
+	"ringlet/internal/api"
 	"ringlet/internal/platform/conntrack"
 	"ringlet/internal/platform/routetable"
 )
 
 // This file keeps established connections through a switch of the mode. See journal/mode-switch.md.
 
+// startupState finds the updates that install the first routes after a start: the first update, and those that
+// bring the first address of a name that it has looked up.
+type startupState struct {
+	// awaitedEndpoints is nil until the first update has finished.
+	awaitedEndpoints map[string]bool
+	// hasFirstRoutes describes the current update.
+	hasFirstRoutes bool
+}
+
+func (s *startupState) beginUpdate(hosts []api.HostRoutes, changedEndpoints map[string]bool) {
+	// A name can resolve during the update, before changedEndpoints has it.
+	isAwaited := func(host api.HostRoutes) bool { return s.awaitedEndpoints[host.Endpoint] }
+	s.hasFirstRoutes = s.awaitedEndpoints == nil || slices.ContainsFunc(hosts, isAwaited)
+	for endpoint := range changedEndpoints {
+		s.hasFirstRoutes = s.hasFirstRoutes || s.awaitedEndpoints[endpoint]
+		delete(s.awaitedEndpoints, endpoint)
+	}
+}
+
+func (s *startupState) finishUpdate(names *resolver) {
+	if s.awaitedEndpoints == nil {
+		s.awaitedEndpoints = names.collectEndpoints()
+	}
+}
+
 // moveRoutes calls applyRoutes, which installs desired. The first routes after a start may have another mode than
 // those that findInstalled returns. Another program's masquerading binds a flow to its output interface, so the flows
 // whose route then moves into the tunnel are pinned first.
 func (i *installer) moveRoutes(desired []routetable.Route, findInstalled func(netip.Prefix) []routetable.Route, applyRoutes func() error) error {
-	if i.hasAppliedRoutes {
+	if !i.startup.hasFirstRoutes {
 		return applyRoutes()
 	}
 	var builder netipx.IPSetBuilder
