@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -205,6 +207,26 @@ func TestDrainOfOneHostLeavesTheFailuresThatASiteTolerates(t *testing.T) {
 			requireJoinAndReclaim(t, cluster, "a")
 		})
 	}
+}
+
+func TestSiteWithADrainedHostToleratesAFailureAfterAnotherHostsOutage(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3)
+	destroyed, drained, returning := sites[0][0], sites[0][1], sites[0][2]
+	requireDrained(t, cluster, drained)
+	returning.Crash()
+	require.True(t, cluster.RunUntil(5*time.Minute, func() bool { return getEpoch(destroyed).HasState(returning.ID(), epoch.Suspended) }))
+	cluster.RunFor(15 * time.Second)
+	ids := simulator.DestroyHosts(destroyed)
+	returning.Start()
+	cluster.RunFor(time.Minute)
+	reclaim := returning.Reclaim(true, ids...).Wait()
+	require.NoError(t, reclaim.Err)
+	var violation error
+	if report := reclaim.Result[0]; report.IsRefused {
+		violation = errors.New(report.Explanation)
+	}
+	knownbug.ExpectFailure(t, "N683", violation, "no quorum")
 }
 
 // The first drain has succeeded on a host that still votes.
