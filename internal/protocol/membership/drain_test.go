@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/core/paxos"
 	"ringlet/internal/core/replica"
 	"ringlet/internal/protocol/membership"
 	"ringlet/internal/testing/knownbug"
@@ -227,6 +228,19 @@ func TestSiteWithADrainedHostToleratesAFailureAfterAnotherHostsOutage(t *testing
 		violation = errors.New(report.Explanation)
 	}
 	knownbug.ExpectFailure(t, "N683", violation, "no quorum")
+}
+
+// A daemon of commit 6a547762 confirms its snapshot with a majority of the voters, and ignores the drained members.
+func TestDrainsBelowVersion6LeaveNoMajorityOfVotersToTwoOfSevenHosts(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version5}, 7)
+	restored, outdated := sites[0][0], sites[0][1]
+	requireDrained(t, cluster, sites[0][1:]...)
+	var violation error
+	if voters := getEpoch(restored).Voters; voters.IsMajority(paxos.NodeSet{restored.ID().Node: true, outdated.ID().Node: true}) {
+		violation = fmt.Errorf("two hosts are a majority of the %d voters", len(voters))
+	}
+	knownbug.ExpectFailure(t, "N685", violation, "two hosts are a majority")
 }
 
 // The first drain has succeeded on a host that still votes.

@@ -196,11 +196,11 @@ func (v *Verifier) hasQuorumWithout(excluded hostid.Node) bool {
 	for voter := range v.collectVoterAges() {
 		reached[voter] = voter != excluded
 	}
-	return v.IsSiteQuorum(reached)
+	return v.isSiteQuorum(reached)
 }
 
-// IsSiteQuorum reports whether the rebooted hosts in reached can confirm each other as hosts of this host's site.
-func (v *Verifier) IsSiteQuorum(reached paxos.NodeSet) bool {
+// isSiteQuorum reports whether the rebooted hosts in reached can confirm each other as hosts of this host's site.
+func (v *Verifier) isSiteQuorum(reached paxos.NodeSet) bool {
 	return v.hasSiteMajority(v.self.Site, func(newest *epoch.Epoch) bool {
 		return newest.IsNominalMajority(reached) || hasMostRecentMembers(newest, reached)
 	})

@@ -27,8 +27,18 @@ func (r *run) hasLostQuorum(host *simulator.Host) bool {
 }
 
 // hasLostSiteQuorum reports whether the hosts that are alive are too few to confirm each other in the site of host.
+// It does not ask the verifier, because the operator would then excuse one that is too strict.
 func (r *run) hasLostSiteQuorum(host *simulator.Host) bool {
-	return !host.Node.Verifier.IsSiteQuorum(r.collectAliveNodes())
+	alive, margin := r.collectAliveNodes(), 0
+	for _, newest := range host.Node.Replica.ListSiteEpochs(host.Config.Site) {
+		unfenced := slices.DeleteFunc(slices.Clone(newest.Members), func(member *epoch.Member) bool { return member.State == epoch.Fenced })
+		if weight := max(1, len(unfenced)); newest.IsNominalMajority(alive) {
+			margin += weight
+		} else {
+			margin -= weight
+		}
+	}
+	return margin <= 0
 }
 
 // isStalledByGap reports whether an epoch of host has a gap that no host can close, and has
