@@ -215,7 +215,8 @@ func (t *sourceTables) selectSite(requested order, excluded []*source) (*source,
 		if requested.UrgentCount > 0 {
 			return max(current.Spare[0], min(current.AvailableCount, requested.UrgentCount*linkCount))
 		}
-		if requested.mayTakeSpare(current, own) {
+		// A parent that returned a spoke's order to that spoke would only move addresses between its hosts.
+		if current.Domain != requested.Recipient.ID.Domain && requested.mayTakeSpare(current, own) {
 			return current.Spare[class]
 		}
 		return 0
