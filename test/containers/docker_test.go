@@ -20,6 +20,18 @@ func startDockerd(t *testing.T) process {
 	return dockerd
 }
 
+// startRoutedDockerd starts Docker with its firewall in the namespace of the switch, and creates the manual's network "pods".
+func startRoutedDockerd(t *testing.T) process {
+	// The kernel passes bridged packets through FORWARD, but a real switch is outside the Docker host.
+	runCommand(t, "iptables", "--append", "FORWARD", "--in-interface", "switch", "--out-interface", "switch", "--jump", "ACCEPT")
+	dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
+	waitForSuccess(t, "docker", "load", "--input", imageArchive)
+	// Docker sets this policy only if it enables forwarding before the daemon does.
+	runCommand(t, "iptables", "--policy", "FORWARD", "DROP")
+	runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "routing.md", "## Docker"), "\n"))
+	return dockerd
+}
+
 func TestDocker(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startSingleHost(t, fleetBlock, "--docker")

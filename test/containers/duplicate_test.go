@@ -107,9 +107,7 @@ func TestDuplicateDockerContainerLosesItsInterface(t *testing.T) {
 		owner.runRinglet("init")
 		loser.waitUntilServing()
 		owner.writeNetwork(owner.address, vethNetwork)
-		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
-		waitForSuccess(t, "docker", "load", "--input", imageArchive)
-		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "routing.md", "## Docker"), "\n"))
+		dockerd := startRoutedDockerd(t)
 		startDockerContainer := func() string { return runCommand(t, "docker", "run", "--detach", "--network", "pods", imageName) }
 		duplicateID, otherID := startDockerContainer(), startDockerContainer()
 

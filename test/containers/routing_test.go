@@ -179,9 +179,7 @@ func requireDockerTraffic(t *testing.T, mode, arrivalInterface string) {
 		remote.writeNetwork(remote.address, ptpNetwork)
 		remote.startContainer()
 
-		dockerd := startProcess(t, "dockerd", "--storage-driver", "vfs", "--containerd", "/run/containerd/containerd.sock")
-		waitForSuccess(t, "docker", "load", "--input", imageArchive)
-		runCommand(t, "sh", "-ec", strings.Join(readManualCommands(t, "routing.md", "## Docker"), "\n"))
+		dockerd := startRoutedDockerd(t)
 		id := runCommand(t, "docker", "run", "--detach", "--name", "web", "--network", "pods", imageName)
 		address := parseProbe(t, runCommand(t, "docker", "exec", id, "sh", "-c", probeScript))
 
@@ -191,6 +189,7 @@ func requireDockerTraffic(t *testing.T, mode, arrivalInterface string) {
 		runCommand(t, "podman", "exec", remote.containerID, "ping", "-c", "1", address)
 		remote.namespace.Run(formatPing(address)...)
 		waitUntil(t, "another host names the container", func() bool { return strings.Contains(remote.runRinglet("lookup", address), " web\n") })
+		waitUntil(t, "no notice names the firewall", func() bool { return !strings.Contains(local.runRinglet("status"), "FORWARD") })
 		runCommand(t, "docker", "rm", "--force", id)
 		dockerd.stopWithSignal(os.Interrupt)
 		remote.removeContainer()
