@@ -10,6 +10,6 @@
 
 **Fix.** The host probes four matchmakers, and orders once, from the first that answers. One that is resuming, suspended or unverified does not answer. [The design](../first-grant-after-a-pause.md) has the measurements and the costs.
 
-**What remains.** Nothing is refused, but the probe adds a round trip. With 190 ms per hop the second case takes 0.83 s.
+**What remains.** Nothing is refused, but the probe adds a round trip. With 190 ms per hop the second case takes 0.83 s. The fix also caused [N693](n693-dropped-order-limits-the-next.md).
 
 **Tests.** `TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused` and `TestResumedHostOrdersOnceOnASaturatedFleet`. `TestOrderThatAResumingMatchmakerDropsDoesNotReduceTheNext` is still expected to fail.

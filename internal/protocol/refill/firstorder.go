@@ -30,6 +30,8 @@ type matchmakerProbe struct {
 	nextRoundAt time.Duration
 	// responders holds the matchmakers that have answered and have failed no order since, fastest first.
 	responders []hostid.Node
+	// unanswered holds the matchmakers whose probe has no answer yet.
+	unanswered []hostid.Node
 }
 
 // detectPause returns true once for each pause.
@@ -37,7 +39,7 @@ func (p *matchmakerProbe) detectPause() bool {
 	isResuming := p.host.Network.IsResuming()
 	isNewPause := isResuming && !p.wasResuming
 	if p.wasResuming = isResuming; isNewPause {
-		p.probedCount, p.responders = 0, nil
+		p.probedCount, p.responders, p.unanswered = 0, nil, nil
 	}
 	return isNewPause
 }
@@ -59,6 +61,11 @@ func (p *matchmakerProbe) findResponder() hostid.Node {
 		return 0
 	}
 	return p.responders[0]
+}
+
+// isOvertaken reports whether another matchmaker has answered a returning host's probe, and node has not.
+func (p *matchmakerProbe) isOvertaken(node hostid.Node) bool {
+	return p.isReturning() && len(p.responders) > 0 && slices.Contains(p.unanswered, node)
 }
 
 // removeResponder follows an order that node has refused or let time out.
@@ -101,7 +108,7 @@ func (p *matchmakerProbe) computeSendTime(sized order, hasPendingOrder bool) tim
 // and the loop time at which it must run again.
 func (p *matchmakerProbe) sendProbes(isUrgent bool) (mustWait bool, nextAt time.Duration) {
 	if !p.isNeeded() {
-		p.probedCount, p.responders = 0, nil
+		p.probedCount, p.responders, p.unanswered = 0, nil, nil
 		return false, env.DistantFuture
 	}
 	if !isUrgent || len(p.responders) > 0 {
@@ -126,8 +133,10 @@ func (p *matchmakerProbe) sendProbes(isUrgent bool) (mustWait bool, nextAt time.
 	}
 	for _, node := range candidates[p.probedCount:min(len(candidates), p.probedCount+count)] {
 		p.host.Counters.Increment("refill.matchmakers_probed")
+		p.unanswered = append(p.unanswered, node)
 		p.calls.sendOrder(node, order{Recipient: recipient, Scope: scopeFleet}, func(result) error {
 			p.responders = append(p.responders, node)
+			p.unanswered = slices.DeleteFunc(p.unanswered, func(probed hostid.Node) bool { return probed == node })
 			p.scheduleUpdate()
 			return nil
 		})

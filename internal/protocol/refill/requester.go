@@ -309,9 +309,10 @@ func (r *requester) limitOrder(sized order, need shortage) order {
 	return limited
 }
 
-// isLostOrSettled treats an ended order as lost if a later one has been filled before its first result.
+// isLostOrSettled treats an ended order as lost if, before its first result, a later one has been filled,
+// or the probe has found a working matchmaker instead of its own.
 func (r *requester) isLostOrSettled(sent *sentOrder) bool {
-	isOvertaken := !sent.isAnswered && sent.sentAt < r.filledOrderSentAt
+	isOvertaken := !sent.isAnswered && (sent.sentAt < r.filledOrderSentAt || r.probe.isOvertaken(sent.matchmaker))
 	return sent.state == hasEnded && (sent.unsettledCount == 0 || isOvertaken || r.host.Now() >= sent.sentAt+RequestTimeout)
 }
 

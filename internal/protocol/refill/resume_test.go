@@ -46,13 +46,8 @@ func TestResumedHostIsServedAlthoughBothOfItsMatchmakersArePaused(t *testing.T) 
 	require.Equal(t, startCount, host.AllocateMany(startCount))
 }
 
-// Each further order would cost the site donors' addresses and a quorum write.
-func TestResumedHostOrdersOnceOnASaturatedFleet(t *testing.T) {
-	const hopDelay = 150 * time.Millisecond
-	cluster, host, matchmakers := startLargeSite(t)
-	host.Pause()
-	matchmakers[0].Pause()
-	cluster.RunFor(10 * time.Second)
+// delayOrderHops delays every order and every result, as saturated machines do.
+func delayOrderHops(cluster *simulator.Cluster, hopDelay time.Duration) {
 	cluster.InterceptMessage = func(message *simulator.Message) {
 		if message.Kind == messaging.KindOrder || message.Kind == messaging.KindOrderResult {
 			cluster.AfterFunc(hopDelay, message.Deliver)
@@ -60,6 +55,34 @@ func TestResumedHostOrdersOnceOnASaturatedFleet(t *testing.T) {
 			message.Deliver()
 		}
 	}
+}
+
+// N693. The probe's round trip exceeds its timeout, so the first order goes to a matchmaker that has not answered.
+func TestResumedHostIsServedAlthoughAResumingMatchmakerDropsItsOrder(t *testing.T) {
+	t.Parallel()
+	for _, hopDelay := range []time.Duration{190 * time.Millisecond, 250 * time.Millisecond} {
+		for index := range 2 {
+			cluster, host, matchmakers := startLargeSite(t)
+			host.Pause()
+			matchmakers[index].Pause()
+			cluster.RunFor(10 * time.Second)
+			delayOrderHops(cluster, hopDelay)
+			matchmakers[index].Resume()
+			host.Resume()
+			startCount := refilltest.CountFree(host) + resumeShortage
+			require.Equal(t, startCount, host.AllocateMany(startCount), "matchmaker %d, %v per hop", index, hopDelay)
+		}
+	}
+}
+
+// Each further order would cost the site donors' addresses and a quorum write.
+func TestResumedHostOrdersOnceOnASaturatedFleet(t *testing.T) {
+	const hopDelay = 150 * time.Millisecond
+	cluster, host, matchmakers := startLargeSite(t)
+	host.Pause()
+	matchmakers[0].Pause()
+	cluster.RunFor(10 * time.Second)
+	delayOrderHops(cluster, hopDelay)
 	host.Resume()
 	matchmakers[0].Resume()
 	startCount, orderCount := refilltest.CountFree(host)+resumeShortage, host.Counters["refill.requests_sent"]
