@@ -9,3 +9,5 @@
 **Attempt.** We waited only after a matchmaker had accepted an order. That left all refusals of N457, and some of N445, and made the latter late too; see [the design](../starved-deadline.md#options). The old bug was worse: it refused hundreds of starts in each mass failure, whereas this one needs a second fault, and delays a start that fails anyway.
 
 **Test.** `TestStarvedHostWhoseOrdersAreLostRefusesOnTime` is the expected failure. It also checks the limit of 8 s.
+
+**A late success.** The same wait can end with a grant. After a restart with 0.5% of a core, the last start of a burst is served after 4.5 s. `TestBurstAfterARestartOnSaturatedHostsIsServedInTime` is expected to fail for that.

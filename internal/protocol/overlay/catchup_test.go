@@ -125,21 +125,30 @@ func TestRestartedHostPullsOnlyWhatItMissed(t *testing.T) {
 func TestRestartedHostPullsLittleFromABusyRing(t *testing.T) {
 	t.Parallel()
 	for randomSeed := range uint64(10) {
-		f := startCluster(t, randomSeed+1, fleetCIDR, 10)
-		f.runGrants(1000, 5*time.Second)
-		f.runUntil(2*time.Second, "the last wave", f.isConverged)
-		f.writeRecords(f.hosts[5], 1)
-		f.runFor(time.Second)
-		f.killHosts(f.hosts[5])
-		f.writeRecords(f.hosts[0], 100)
-		// The running hosts keep the previous counters.
-		peerCounters := f.counters
-		f.counters = env.Counters{}
-		f.startHosts(f.hosts[5])
-		f.runUntil(2*time.Second, "convergence", f.isConverged)
-		assert.Less(t, int(f.counters["overlay.records_pulled"]), 400, "seed %d", randomSeed+1)
-		// Each of the 8 other hosts may fetch the 100 new records before their push arrives.
-		assert.LessOrEqual(t, int(peerCounters["overlay.records_pulled"]), 8*100, "seed %d", randomSeed+1)
+		for _, hasLastWave := range []bool{false, true} {
+			f := startCluster(t, randomSeed+1, fleetCIDR, 10)
+			f.runGrants(1000, 5*time.Second)
+			if hasLastWave {
+				f.runUntil(2*time.Second, "the last wave", f.isConverged)
+			}
+			f.writeRecords(f.hosts[5], 1)
+			f.runFor(time.Second)
+			f.killHosts(f.hosts[5])
+			f.writeRecords(f.hosts[0], 100)
+			// The running hosts keep the previous counters.
+			peerCounters := f.counters
+			f.counters = env.Counters{}
+			f.startHosts(f.hosts[5])
+			f.runUntil(time.Second, "convergence", f.isConverged)
+			if hasLastWave {
+				assert.Less(t, int(f.counters["overlay.records_pulled"]), 400, "seed %d", randomSeed+1)
+			} else {
+				// The host lacks about 600 records of that wave too.
+				assert.Less(t, f.computePullRatio(), 2.0, "seed %d", randomSeed+1)
+			}
+			// Each of the 8 other hosts may fetch the 100 new records before their push arrives.
+			assert.LessOrEqual(t, int(peerCounters["overlay.records_pulled"]), 8*100, "seed %d", randomSeed+1)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ func TestMassFailureCausesFewRepeatedRecords(t *testing.T) {
 	f.runGrants(100, 10*time.Second)
 	f.network.CPUShare = 0.004
 	clear(f.counters)
-	shuffled := f.shuffleDescendants()
+	shuffled := f.shuffleHosts()
 	paused, stopped, destroyed := shuffled[:20], shuffled[20:40], shuffled[40:52]
 	remaining := slices.DeleteFunc(slices.Clone(f.hosts), func(current *host) bool { return slices.Contains(destroyed, current) })
 	f.pauseHosts(paused...)

@@ -52,12 +52,11 @@ func TestDepotGetsItsShareBeforeItIsCutOff(t *testing.T) {
 	require.Equal(t, 4*31, depot[0].AllocateMany(4*31))
 }
 
-func TestBurstInAHubLeavesTheDepotsTheirShare(t *testing.T) {
+func TestBurstInAHubLeavesTheDepotsTheirSpace(t *testing.T) {
 	_, hubHosts, depots := startWithDepots(t)
 	require.Equal(t, 600, hubHosts[0].AllocateMany(600))
 	for _, depot := range depots {
-		// The hubs have 14 free addresses and 20 allocations per host, which gives an idle depot a target of 4.2.
-		require.Greater(t, computeMeanFree(depot), 4.2, "%s", depot)
+		require.Greater(t, computeMeanFree(depot), 10.0, "%s", depot)
 	}
 }
 

@@ -29,6 +29,13 @@ func TestTimeoutsInALargeSiteCauseNoSearch(t *testing.T) {
 }
 
 func TestRebalancingContinuesWhileASixthOfTheSiteIsSilent(t *testing.T) {
+	t.Run("burst", func(t *testing.T) { requireRebalancingBesideSilentHosts(t, 35, 0) })
+	t.Run("steady starts", func(t *testing.T) { requireRebalancingBesideSilentHosts(t, 1, 500*time.Millisecond) })
+}
+
+// requireRebalancingBesideSilentHosts starts 35 containers on each running host of a site, batchSize in each interval.
+func requireRebalancingBesideSilentHosts(t *testing.T, batchSize int, interval time.Duration) {
+	t.Parallel()
 	cluster, _, others := startWithMatchmakers(t, "10.32.0.0/19", 120, 40)
 	site := cluster.Hosts[:120]
 	// Without rounds, the crashed hosts stay active members.
@@ -40,14 +47,13 @@ func TestRebalancingContinuesWhileASixthOfTheSiteIsSilent(t *testing.T) {
 	}
 	cluster.RunFor(5 * time.Second)
 	initialCount := cluster.SumCounters()["refill.rebalancing_orders_sent"]
-	// In one batch, the hosts' own orders would fetch the other site's addresses, and leave nothing to rebalance.
-	for range 35 {
+	for range 35 / batchSize {
 		for _, host := range site {
 			if host.IsRunning() {
-				host.AllocateMany(min(1, refilltest.CountFree(host)))
+				host.AllocateMany(min(batchSize, refilltest.CountFree(host)))
 			}
 		}
-		cluster.RunFor(500 * time.Millisecond)
+		cluster.RunFor(interval)
 	}
 	cluster.RunFor(5 * time.Second)
 	for _, host := range cluster.Hosts[120:] {

@@ -11,11 +11,15 @@ import (
 	"ringlet/internal/testing/simulator"
 )
 
+// saturatedShare is a third of the share of a core that the testbed's daemons have.
+const saturatedShare = 0.005
+
 // countRefusalsInBurst makes each of 24 saturated hosts start one container for each of 16 new pools within a second.
 // Without namesPools, the containers take ordinary addresses.
 func countRefusalsInBurst(t *testing.T, seed uint64, cpuShare float64, namesPools bool) (refusalCount int) {
 	const poolCount = 16
-	options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/19", AllowsLateReplies: true}
+	// Below saturatedShare, a request outlasts its deadline while the host lacks processor time (N658).
+	options := simulator.Options{Seed: seed, CIDR: "10.32.0.0/19", AllowsLateReplies: cpuShare < saturatedShare}
 	cluster, _ := simulator.NewBootstrapped(t, options, 8, 8, 8)
 	for index := range poolCount {
 		cidr := fmt.Sprintf("10.32.%d.0/24", 2*index+1)
@@ -42,16 +46,15 @@ func countRefusalsInBurst(t *testing.T, seed uint64, cpuShare float64, namesPool
 	return refusalCount
 }
 
-// The testbed's daemons have three times this share of a core.
 func TestFirstStartsInManyPoolsOnSaturatedHostsAreServed(t *testing.T) {
-	require.Zero(t, countRefusalsInBurst(t, 0, 0.005, true))
+	require.Zero(t, countRefusalsInBurst(t, 0, saturatedShare, true))
 }
 
 // Each host can handle 66 frames a second, and gossip takes about half of those.
 func TestFirstStartsInManyPoolsOnStarvedHostsAreServed(t *testing.T) {
 	t.Parallel()
 	require.Zero(t, countRefusalsInBurst(t, 0, 0.002, false))
-	for _, seed := range []uint64{0, 2, 7} {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			require.Zero(t, countRefusalsInBurst(t, seed, 0.002, true))

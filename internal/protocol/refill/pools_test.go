@@ -128,14 +128,7 @@ func TestHostOutsideAPoolHasNoMarketOfIt(t *testing.T) {
 	cluster := newPoolCluster(t, 40, "")
 	user := cluster.Hosts[7]
 	require.Equal(t, 100, user.AllocateManyFrom(poolName, 100))
-	var grantCount uint64
-	var transferredAt time.Duration
-	for range 60 {
-		if count := cluster.SumCounters()["refill.grants_sent"]; count != grantCount {
-			grantCount, transferredAt = count, cluster.Now()
-		}
-		cluster.RunFor(time.Second)
-	}
+	cluster.RunFor(time.Minute)
 	marketCount := 0
 	for _, host := range cluster.Hosts {
 		if _, hasMarket := host.Node.Refill.EstimatePoolFreeCount(poolName); hasMarket {
@@ -144,8 +137,6 @@ func TestHostOutsideAPoolHasNoMarketOfIt(t *testing.T) {
 	}
 	// These are the user, and three matchmakers in each site.
 	require.LessOrEqual(t, marketCount, 1+3*3)
-	// The sites may rebalance after the starts. The estimate is exact a minute after the last transfer.
-	cluster.RunFor(transferredAt + time.Minute - cluster.Now())
 	estimate, _ := user.Node.Refill.EstimatePoolFreeCount(poolName)
 	require.Equal(t, poolSize-100, estimate)
 

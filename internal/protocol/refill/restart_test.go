@@ -1,31 +1,43 @@
 package refill_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
-// countRefusalsOnSaturatedHost starts 100 containers more than one of 70 hosts has addresses for, while each has cpuShare of a core.
-func countRefusalsOnSaturatedHost(t *testing.T, cpuShare float64, shouldRestart bool) (refusalCount int) {
-	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/18", AllowsLateReplies: true}, 70)
+// measureBurstOnSaturatedHost starts 100 containers more than one of 70 saturated hosts has addresses for.
+// It requires that all are served, and returns the time to the last reply.
+func measureBurstOnSaturatedHost(t *testing.T, shouldRestart bool) time.Duration {
+	cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/18", AllowsLateReplies: shouldRestart}, 70)
 	cluster.RunFor(refilltest.SettleTime)
-	cluster.Network.CPUShare = cpuShare
+	cluster.Network.CPUShare = saturatedShare
 	host := cluster.Hosts[30]
 	if shouldRestart {
 		host.Crash()
 		host.Start()
 	}
-	startCount := refilltest.CountFree(host) + 100
-	return startCount - host.AllocateMany(startCount)
+	startCount, startedAt := refilltest.CountFree(host)+100, cluster.Now()
+	require.Equal(t, startCount, host.AllocateMany(startCount))
+	return cluster.Now() - startedAt
 }
 
 // The restarted host's order waits behind the handshakes of all its links.
 func TestBurstAfterARestartOnSaturatedHostsIsServed(t *testing.T) {
-	const cpuShare = 0.005
-	require.Zero(t, countRefusalsOnSaturatedHost(t, cpuShare, false))
-	require.Zero(t, countRefusalsOnSaturatedHost(t, cpuShare, true))
+	measureBurstOnSaturatedHost(t, false)
+	measureBurstOnSaturatedHost(t, true)
+}
+
+func TestBurstAfterARestartOnSaturatedHostsIsServedInTime(t *testing.T) {
+	var violation error
+	if duration := measureBurstOnSaturatedHost(t, true); duration > simulator.ReplyTimeout {
+		violation = fmt.Errorf("the last start took %v", duration)
+	}
+	knownbug.ExpectFailure(t, "N658", violation, "the last start took")
 }
