@@ -60,7 +60,7 @@ func (app *application) printDrainResult(request api.DrainRequest, result api.Dr
 		if request.Cancels {
 			text.printLinef("This host keeps free space again, and may vote.")
 		} else {
-			text.printLinef("This host keeps no free space and no vote until `ringlet drain --cancel`.")
+			text.printLinef("This host keeps no free space until `ringlet drain --cancel`, and no quorum needs it now.")
 		}
 	})
 }

@@ -44,7 +44,7 @@ type Responder struct {
 	Description *Member `cbor:"1,keyasint,omitempty"`
 	// IsLeaving asks not to be selected as a voter or as the owner of a takeover.
 	IsLeaving bool `cbor:"2,keyasint,omitempty"`
-	// IsDrained means that a drain is the only reason for IsLeaving.
+	// IsDrained means that the host is drained, and runs no leave. IsLeaving is then set from cluster version 6.
 	IsDrained bool `cbor:"18,keyasint,omitempty"`
 	// NeedsInspection means that a closure is unreleased, and that an interface of the host may have an address that it does not own.
 	NeedsInspection bool `cbor:"16,keyasint,omitempty"`

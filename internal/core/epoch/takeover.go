@@ -77,14 +77,14 @@ func applyExports(checkpoint *ring.Ring, exports ring.Records) (*ring.Ring, ring
 }
 
 // listNewOwners returns the responders that takeovers may name: the active
-// members, or else the borrowed voters, or else those of either that are leaving.
+// members, or else the borrowed voters, or else those of either that are leaving or drained.
 func (e *Epoch) listNewOwners(poll *PollResult) []hostid.ID {
 	var members, borrowed, leaving []hostid.ID
 	for _, id := range poll.listResponders() {
 		isBorrowed := id.Domain != e.Domain && slices.Contains(e.Voters, id)
 		switch {
 		case !isBorrowed && !e.HasState(id, Active):
-		case poll.Responders[id].IsLeaving:
+		case poll.Responders[id].IsLeaving, poll.Responders[id].IsDrained:
 			leaving = append(leaving, id)
 		case isBorrowed:
 			borrowed = append(borrowed, id)

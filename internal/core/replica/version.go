@@ -74,6 +74,8 @@ const (
 	FeatureDelegatedVotes = Feature(Version6)
 	// FeatureUndrainedHolders keeps the copies of the address history on hosts that are not drained.
 	FeatureUndrainedHolders = Feature(Version6)
+	// FeatureDrainedVotes moves the votes of drained hosts. An older daemon confirms its disk with a majority of the remaining voters.
+	FeatureDrainedVotes = Feature(Version6)
 	// FeatureRootSequences makes a longer path to the gossip's root need a proof that the root runs, instead of a timeout.
 	FeatureRootSequences = Feature(Version6)
 	// FeatureDatagrams sends claims, grants and quorum writes to a member without a link as datagrams.

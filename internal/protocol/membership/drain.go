@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 )
 
 // DrainSource says who has drained the host. A source cannot cancel or replace the drain of a higher one.
@@ -26,17 +27,21 @@ func (m *Membership) GetDrainSource() DrainSource { return m.identity.DrainSourc
 // SetDrainSource durably starts or ends the drain. It requests the rounds that record the change, and that move the host's votes.
 func (m *Membership) SetDrainSource(source DrainSource) {
 	identity := m.identity
-	if source == identity.DrainSource {
+	releasesVotes := source != NotDrained && m.replica.Supports(replica.FeatureDrainedVotes)
+	if source == identity.DrainSource && releasesVotes == identity.ReleasesVotes {
 		return
 	}
-	if identity.isDrained() != (source != NotDrained) {
+	if identity.isDrained() != (source != NotDrained) || releasesVotes != identity.ReleasesVotes {
 		identity.DrainRecordedEpoch = identity.AnsweredEpoch + 2
 		identity.OffersBeforeDrain = maps.Clone(identity.OfferedEpochs)
 	}
-	identity.DrainSource = source
+	identity.DrainSource, identity.ReleasesVotes = source, releasesVotes
 	identity.saveIdentity()
 	m.domains.restartNotices()
 }
+
+// updateDrain starts to move the votes of a drained host once the cluster version allows that.
+func (m *Membership) updateDrain() { m.SetDrainSource(m.identity.DrainSource) }
 
 // ExplainRemainingVote says why the termination of the drained host could cost a domain a vote. It is empty if it cannot.
 func (m *Membership) ExplainRemainingVote() string {
@@ -53,6 +58,9 @@ func (m *Membership) ExplainRemainingVote() string {
 		return ""
 	case index >= 0:
 		return m.ExplainMissingQuorum(epochs[index])
+	case !m.identity.ReleasesVotes:
+		return fmt.Sprintf("site %q may need its vote, which a drain moves only from cluster version %d; "+
+			"finish the upgrade with `ringlet cluster-version raise`, or run `ringlet leave`", epochs[0].Site, replica.FeatureDrainedVotes)
 	case !m.hasUndrainedPeer():
 		return fmt.Sprintf("it is a voter of site %q, and every other active host is drained too", epochs[0].Site)
 	default:
@@ -70,7 +78,7 @@ func (k *identityKeeper) hasOnlySpareVote(newest *epoch.Epoch) bool {
 
 // isRetainedVoter reports whether a round has had the host's drain, and has found no host to take over its vote in newest.
 func (k *identityKeeper) isRetainedVoter(newest *epoch.Epoch) bool {
-	return k.isDrained() && !k.isLeaving && newest.Number >= k.DrainRecordedEpoch && newest.Voters.Contains(k.self.Node) && newest.ListDrainedNodes().Contains(k.self.Node)
+	return k.ReleasesVotes && !k.isLeaving && newest.Number >= k.DrainRecordedEpoch && newest.Voters.Contains(k.self.Node) && newest.ListDrainedNodes().Contains(k.self.Node)
 }
 
 // hasUndrainedPeer reports whether another active host, of any domain, could take over a vote.
@@ -83,5 +91,5 @@ func (k *identityKeeper) needsDrainRound(newest *epoch.Epoch) bool {
 	if newest.Number < k.DrainRecordedEpoch && newest.HasState(k.getAdmittedID(), epoch.Active) {
 		return true
 	}
-	return k.isDrained() && k.mayBeVoter(newest) && !k.hasOnlySpareVote(newest) && k.hasUndrainedPeer() && !newest.IsObsolete(k.replica.Epochs(), k.replica.Ring(), k.self.Node)
+	return k.ReleasesVotes && k.mayBeVoter(newest) && !k.hasOnlySpareVote(newest) && k.hasUndrainedPeer() && !newest.IsObsolete(k.replica.Epochs(), k.replica.Ring(), k.self.Node)
 }

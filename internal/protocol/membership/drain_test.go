@@ -54,6 +54,10 @@ func TestHostsCanBeTerminatedAsSoonAsTheirDrainsReturn(t *testing.T) {
 				added := cluster.AddHosts("a", test.addedCount)
 				cluster.RunFor(10 * time.Second)
 				cluster.SetSeeds(added...)
+				if test.version < replica.Version6 {
+					require.False(t, cluster.DrainHosts(drainTimeout, sites[0], func(*simulator.Host) { require.Fail(t, "a voter's drain has succeeded") }))
+					require.NoError(t, added[0].RaiseVersion().Wait().Err)
+				}
 				require.True(t, cluster.DrainHosts(drainTimeout, sites[0], (*simulator.Host).Destroy))
 				requireJoinAndReclaim(t, cluster, "a")
 				require.Len(t, added[0].Node.Replica.Epochs(), len(sites), "a joiner has needed a new domain")
@@ -235,12 +239,42 @@ func TestDrainsBelowVersion6LeaveNoMajorityOfVotersToTwoOfSevenHosts(t *testing.
 	t.Parallel()
 	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version5}, 7)
 	restored, outdated := sites[0][0], sites[0][1]
-	requireDrained(t, cluster, sites[0][1:]...)
-	var violation error
-	if voters := getEpoch(restored).Voters; voters.IsMajority(paxos.NodeSet{restored.ID().Node: true, outdated.ID().Node: true}) {
-		violation = fmt.Errorf("two hosts are a majority of the %d voters", len(voters))
+	for _, host := range sites[0][1:] {
+		host.RequestDrain(api.DrainRequest{})
 	}
-	knownbug.ExpectFailure(t, "N685", violation, "two hosts are a majority")
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.False(t, getEpoch(restored).Voters.IsMajority(paxos.NodeSet{restored.ID().Node: true, outdated.ID().Node: true}))
+	require.Len(t, getEpoch(restored).Voters, 7)
+	require.Len(t, getEpoch(restored).ListDrainedNodes(), 6)
+	require.Contains(t, getRemainingVote(outdated), "cluster-version raise")
+
+	// The votes move without another command, also that of a host which is down during the raise.
+	outdated.Crash()
+	require.NoError(t, restored.RaiseVersion().Wait().Err)
+	outdated.Start()
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.Equal(t, epoch.Voters{restored.ID()}, getEpoch(restored).Voters)
+}
+
+// The host is no voter, but has answered the pending round as a candidate.
+func TestDrainWaitsForARoundThatTheHostHasAnsweredBeforeTheRaise(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version5, MaxVoterCount: 3}, 4)
+	cluster.RunFor(time.Minute)
+	host, voters := listNonVoters(cluster, sites[0])[0], listVoters(cluster, sites[0][0])
+	requireDrained(t, cluster, host)
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	isProposed := false
+	cluster.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindProposal {
+			isProposed = true
+		} else {
+			message.Deliver()
+		}
+	}
+	voters[2].Crash()
+	require.True(t, cluster.RunUntil(time.Minute, func() bool { return isProposed }))
+	require.NoError(t, host.ForceVersion().Wait().Err)
+	require.NotEmpty(t, getRemainingVote(host), "the pending proposal makes the host a voter")
 }
 
 // The first drain has succeeded on a host that still votes.

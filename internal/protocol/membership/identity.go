@@ -52,9 +52,11 @@ type identityRecord struct {
 	AnsweredCount uint64 `cbor:"21,keyasint,omitempty"`
 	// DrainSource outlasts the identity.
 	DrainSource DrainSource `cbor:"22,keyasint,omitempty"`
-	// DrainRecordedEpoch is the first epoch that cannot follow from an answer before the latest start or end of a drain.
+	// ReleasesVotes means that the host is drained, and that the cluster version has replica.FeatureDrainedVotes.
+	ReleasesVotes bool `cbor:"26,keyasint,omitempty"`
+	// DrainRecordedEpoch is the first epoch that cannot follow from an answer before the latest start or end of a drain, or of ReleasesVotes.
 	DrainRecordedEpoch uint32 `cbor:"23,keyasint,omitempty"`
-	// OffersBeforeDrain is OfferedEpochs at the latest start or end of a drain.
+	// OffersBeforeDrain is OfferedEpochs at that time.
 	OffersBeforeDrain map[hostid.Domain]uint32 `cbor:"25,keyasint,omitempty"`
 	// Delegations holds the votes for which this host is the proxy. Once it has left, it passes them on, with its own.
 	Delegations []*delegatedVote `cbor:"24,keyasint,omitempty"`
@@ -127,7 +129,7 @@ func (k *identityKeeper) createIdentity(newest *epoch.Epoch) {
 	k.identityRecord = identityRecord{
 		ID:             hostid.ID{Domain: newest.Domain, Epoch: newest.Number, Node: k.self.Node},
 		RequestedEpoch: newest.Number, Abandoned: k.Abandoned, Closed: k.Closed, Inherited: k.Inherited, OfferedEpochs: k.OfferedEpochs, BootToken: k.BootToken,
-		DrainSource: k.DrainSource, Delegations: k.Delegations,
+		DrainSource: k.DrainSource, ReleasesVotes: k.ReleasesVotes, Delegations: k.Delegations,
 	}
 	if k.isAbandoned(k.ID) {
 		// The host is back from another domain of its site, and this one has decided nothing since.
@@ -255,7 +257,7 @@ func (k *identityKeeper) findOwnDomain() *epoch.Epoch {
 
 // introduceSelf describes the host in an answer to a poll of polled, and logs that it answered.
 func (k *identityKeeper) introduceSelf(polled *epoch.Epoch) introduction {
-	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving || k.isDrained(), IsDrained: k.isDrained() && !k.isLeaving}}
+	result := introduction{ID: k.getAdmittedID(), Responder: epoch.Responder{IsLeaving: k.isLeaving || k.ReleasesVotes, IsDrained: k.isDrained() && !k.isLeaving}}
 	result.Responder.NeedsInspection = k.needsInspection != nil && k.replica.HasUnreleasedClosure() && k.needsInspection()
 	if !result.ID.IsZero() && result.ID.Domain != polled.Domain && !k.isLeaving {
 		k.recordVoterOffer(polled)

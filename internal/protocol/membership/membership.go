@@ -50,6 +50,7 @@ func (m *Membership) Start(self messaging.Peer) {
 	m.unreported.startTracking(m.identity.Phase != phaseNone, m.exports.listPending())
 	// A crash may have kept an update of the replica and lost the reaction to it.
 	m.exports.completeExports()
+	m.updateDrain()
 	m.handleClosures()
 	m.handleEveryEpoch()
 	m.relayStoredCounts()
@@ -84,6 +85,9 @@ func (m *Membership) handleChange(change replica.Change) {
 	if len(change.Changed) > 0 {
 		m.exports.completeExports()
 		m.releases.recordChanges(change.Changed)
+	}
+	if change.Flags != 0 {
+		m.updateDrain()
 	}
 	if change.Closures != nil {
 		m.handleClosures()

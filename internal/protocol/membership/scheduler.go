@@ -183,7 +183,7 @@ func (s *scheduler) canImproveVoters() bool {
 	for _, voter := range voters {
 		switch voterEpoch := s.replica.Epoch(voter.Domain); {
 		case voterEpoch == nil || !voterEpoch.HasState(voter, epoch.Active) || s.hasEnded(voter):
-		case voterEpoch.ListDrainedNodes().Contains(voter.Node):
+		case s.replica.Supports(replica.FeatureDrainedVotes) && voterEpoch.ListDrainedNodes().Contains(voter.Node):
 			hasDrainedVoter = hasDrainedVoter || !s.getNewestEpoch().IsSpareVoter(voter.Node)
 		default:
 			if undrainedCount++; undrainedCount == epoch.MinVoterCount {

@@ -7,6 +7,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/core/hostid"
+	"ringlet/internal/core/replica"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -78,6 +79,9 @@ func (r *run) leaveAsBorrowedVoter() {
 // requireQuorumAfterDrains terminates drained hosts of the idle cluster. No domain may lose its quorum, and each other drain must have moved its votes.
 // The survivors then often lose power before the reclaim.
 func (r *run) requireQuorumAfterDrains() {
+	if !r.survivor.Node.Replica.Supports(replica.FeatureDrainedVotes) {
+		r.survivor.RaiseVersion().Wait()
+	}
 	r.survivor.RequestDrain(api.DrainRequest{Cancels: true}).Wait()
 	hosts := r.terminateDrainedHosts(drainTimeout)
 	for _, host := range hosts {
