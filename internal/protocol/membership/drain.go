@@ -76,6 +76,18 @@ func (k *identityKeeper) hasOnlySpareVote(newest *epoch.Epoch) bool {
 		k.OffersBeforeDrain[newest.Domain] < newest.Number && len(k.listProxiedVotes(newest.Domain)) == 0
 }
 
+// resumeDrainRequests follows each epoch. A drained voter requests no rounds while every other host is drained, which the epoch of any domain can end.
+func (t *domainTable) resumeDrainRequests() {
+	if !t.identity.ReleasesVotes {
+		return
+	}
+	for _, newest := range t.replica.Epochs() {
+		if t.identity.needsDrainRound(newest) && !t.getDomain(newest.Domain).notices.retry.IsScheduled() {
+			t.getDomain(newest.Domain).notices.retry.restartWithin(0)
+		}
+	}
+}
+
 // isRetainedVoter reports whether a round has had the host's drain, and has found no host to take over its vote in newest.
 func (k *identityKeeper) isRetainedVoter(newest *epoch.Epoch) bool {
 	return k.ReleasesVotes && !k.isLeaving && newest.Number >= k.DrainRecordedEpoch && newest.Voters.Contains(k.self.Node) && newest.ListDrainedNodes().Contains(k.self.Node)

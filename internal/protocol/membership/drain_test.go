@@ -198,6 +198,21 @@ func TestCanceledDrainInAnotherSiteReplacesTheDrainedVoters(t *testing.T) {
 	require.Equal(t, epoch.Voters{sites[1][0].ID()}, getEpoch(sites[0][0]).Voters)
 }
 
+// The rounds of site b find no replacement during the split, so they back off for longer than the command waits.
+func TestDrainedSiteBorrowsAHostAsSoonAsItsDrainIsCanceled(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 3, 3)
+	cluster.IsolateSite("b")
+	require.False(t, cluster.DrainHosts(2*time.Minute, cluster.Hosts, func(*simulator.Host) {}))
+	cluster.Heal()
+	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
+	require.Contains(t, getRemainingVote(sites[1][0]), "every other active host is drained too")
+	sites[0][0].RequestDrain(api.DrainRequest{Cancels: true})
+	cluster.RunFor(5 * time.Second)
+	for _, host := range sites[1] {
+		require.Empty(t, getRemainingVote(host))
+	}
+}
+
 func TestDrainOfOneHostLeavesTheFailuresThatASiteTolerates(t *testing.T) {
 	for _, siteSizes := range [][]int{{3}, {5}, {1, 1, 1}} {
 		t.Run(fmt.Sprint(siteSizes), func(t *testing.T) {
@@ -254,6 +269,21 @@ func TestDrainsBelowVersion6LeaveNoMajorityOfVotersToTwoOfSevenHosts(t *testing.
 	outdated.Start()
 	require.True(t, cluster.WaitForQuiescence(5*time.Minute))
 	require.Equal(t, epoch.Voters{restored.ID()}, getEpoch(restored).Voters)
+}
+
+// An autoscaler does not wait for the command.
+func TestSiteBelowVersion6KeepsItsQuorumWhenDrainedHostsAreTerminated(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.Version5}, 6)
+	drained := sites[0][:3]
+	cluster.DrainHosts(drainTimeout, drained, func(*simulator.Host) {})
+	reclaim := sites[0][3].Reclaim(true, simulator.DestroyHosts(drained...)...).Wait()
+	require.NoError(t, reclaim.Err)
+	var violation error
+	if report := reclaim.Result[0]; report.IsRefused {
+		violation = errors.New(report.Explanation)
+	}
+	knownbug.ExpectFailure(t, "N531", violation, "no quorum")
 }
 
 // The host is no voter, but has answered the pending round as a candidate.

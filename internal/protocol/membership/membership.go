@@ -114,6 +114,7 @@ func (m *Membership) handleEpoch(id hostid.Domain, delta *epoch.Delta) {
 		m.exports.restartExports()
 	}
 	m.domains.scheduleRounds(m.replica.Epoch(id), delta)
+	m.domains.resumeDrainRequests()
 	m.unreachable.pruneSuspects()
 	m.waitList.recordEpoch(id)
 }

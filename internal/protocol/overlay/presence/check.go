@@ -26,8 +26,8 @@ const (
 type check struct {
 	*Service
 	token uint64
-	// flooded holds the targets of the floods so far. The latest flood had scope, and left at floodedAt.
-	flooded   map[hostid.Node]bool
+	// flooded maps each target of the floods so far to the time of its first. The latest flood had scope, and left at floodedAt.
+	flooded   map[hostid.Node]time.Duration
 	scope     messaging.Scope
 	floodedAt time.Duration
 	// roundTrip is the longest time that the first report of a witness has taken.
@@ -78,12 +78,15 @@ func (c *check) Update(selected messaging.PresenceRequest) map[hostid.Node]messa
 	isComplete := len(unreached) == 0 && c.Environment.Now() >= c.floodedAt+max(minFloodDuration, 2*c.roundTrip)
 	presences := make(map[hostid.Node]messaging.Presence)
 	for _, node := range targets {
+		firstFloodedAt, isFlooded := c.flooded[node]
+		isPending := isFlooded && !isComplete
 		switch own, hasReported := c.reports[node]; {
 		case (linked[node] || node == c.Self.Node) && (!hasReported || !own.IsUnconfirmed):
 			presences[node] = messaging.Connected
-		case hasReported:
+		// A report for a request that did not name node says nothing about its links.
+		case hasReported && (!isPending || own.SentAt >= firstFloodedAt):
 			presences[node] = messaging.Running
-		case c.flooded[node] && !isComplete:
+		case isPending:
 			presences[node] = messaging.Undetermined
 		}
 	}
@@ -111,12 +114,17 @@ func (c *check) listSites(targets []hostid.Node, isOptional bool) []string {
 
 // floodNewTargets floods question if no earlier flood has had one of its targets, and reports whether it did.
 func (c *check) floodNewTargets(question *request, isOptional bool) bool {
-	hasNewTarget := slices.ContainsFunc(question.Targets, func(node hostid.Node) bool { return !c.flooded[node] && node != c.Self.Node })
+	hasNewTarget := slices.ContainsFunc(question.Targets, func(node hostid.Node) bool {
+		_, isFlooded := c.flooded[node]
+		return !isFlooded && node != c.Self.Node
+	})
 	if !hasNewTarget || !c.State.Supports(replica.FeaturePresenceChecks) || (isOptional && c.network.DrawFloodDelay() > 0) {
 		return false
 	}
 	for _, node := range question.Targets {
-		c.flooded[node] = true
+		if _, isFlooded := c.flooded[node]; !isFlooded {
+			c.flooded[node] = question.SentAt
+		}
 	}
 	if c.scope, c.floodedAt = messaging.Fleet, question.SentAt; question.Sites == nil {
 		c.scope = messaging.Site

@@ -72,7 +72,7 @@ func New(links *link.Table, handshakes *link.Handshaker, network messaging.Netwo
 // StartCheck implements messaging.Network.StartPresenceCheck.
 func (s *Service) StartCheck() messaging.PresenceCheck {
 	s.checkCount++
-	return &check{Service: s, token: s.Self.Incarnation + s.checkCount, flooded: map[hostid.Node]bool{}, reports: map[hostid.Node]receivedReport{}}
+	return &check{Service: s, token: s.Self.Incarnation + s.checkCount, flooded: map[hostid.Node]time.Duration{}, reports: map[hostid.Node]receivedReport{}}
 }
 
 func (s *Service) handleRequest(from hostid.Node, question *request) error {

@@ -83,3 +83,24 @@ func TestReportOfADeadWitnessExpires(t *testing.T) {
 	require.Equal(t, messaging.Connected, presences[1])
 	require.Equal(t, messaging.Absent, presences[11])
 }
+
+// The added host has reported for the first request, but no witness has been asked about it.
+func TestHostThatIsAddedToACheckIsAwaited(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 9, 1)
+	cluster.RunFor(time.Minute)
+	cluster.SetRoundTrip("b", simulator.MaxRoundTrip, "a")
+	origin, first := sites[1][0], sites[0][0].ID().Node
+	for _, added := range sites[0][1:] {
+		check, request := origin.Node.Network.StartPresenceCheck(), messaging.PresenceRequest{Silent: []hostid.Node{first}}
+		origin.RunOnLoop("update", func() { check.Update(request) })
+		cluster.RunFor(2 * simulator.MaxRoundTrip)
+		request.Silent = []hostid.Node{added.ID().Node}
+		for range 12 {
+			origin.RunOnLoop("update", func() {
+				presence := check.Update(request)[added.ID().Node]
+				require.True(t, presence.IsAwaited(), "%s has presence %d", added, presence)
+			})
+			cluster.RunFor(updateInterval)
+		}
+	}
+}

@@ -11,7 +11,3 @@ import (
 func TestReturnsBetweenTwoSlowSitesEndWithinTwoMinutes(t *testing.T) {
 	knownbug.ExpectFailure(t, "N684", Run(920038912, nil).Err, "does not recover: a-0 owns 17 addresses but has adopted 16")
 }
-
-func TestDrainedSiteBorrowsTheLastUndrainedHost(t *testing.T) {
-	knownbug.ExpectFailure(t, "N687", Run(940039273, nil).Err, "the drained host b-0 keeps a vote")
-}

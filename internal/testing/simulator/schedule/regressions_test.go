@@ -10,3 +10,8 @@ import (
 func TestParentFillsNoBackgroundOrderFromTheRecipientsOwnSite(t *testing.T) {
 	require.NoError(t, Run(930014131, nil).Err)
 }
+
+// N690: behind a round trip of 2 s, no round waited for the host that it had invited as its third voter.
+func TestSlowSiteBorrowsAThirdVoter(t *testing.T) {
+	require.NoError(t, Run(950154527, nil).Err)
+}
