@@ -4,28 +4,59 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/testing/testbed/cluster"
 )
 
-// The image has the executable of the latest release, which takes its peers' refusal for silence.
-func TestImageFromBeforeTheUpgradeDoesNotServeAfterTheRaise(t *testing.T) {
-	t.Parallel()
-	f := startReleasedCluster(t, 3)
-	peer, restored := f.FindHost("a1"), f.FindHost("a3")
-	image := f.captureImage(restored)
+// startUpgradedCluster returns three upgraded hosts, and an image of a3 with the executable of the latest release,
+// which takes its peers' refusal for silence.
+func startUpgradedCluster(t *testing.T) (f *fixture, image string) {
+	f = startReleasedCluster(t, 3)
+	image = f.captureImage(f.FindHost("a3"))
 	for _, host := range f.Hosts() {
 		f.upgradeHost(host)
 	}
 	f.waitForAgreement()
-	_, err := peer.RunCommand(f.newContext(), "cluster-version", "raise")
-	require.NoError(t, err)
+	return f, image
+}
+
+func (f *fixture) bootReleasedImage(host *cluster.Host, image string) {
+	f.installImage(host, image)
+	host.RollBack()
+	require.NoError(f.t, host.Start(f.newContext()))
+}
+
+func TestImageFromBeforeTheUpgradeIsSetAsideAfterTheRaise(t *testing.T) {
+	t.Parallel()
+	f, image := startUpgradedCluster(t)
+	peer, restored := f.FindHost("a1"), f.FindHost("a3")
+	f.waitForOutput(peer, "The cluster version is 6", "cluster-version", "raise")
 	f.requireWholeBlockUsable(peer)
 
-	f.installImage(restored, image)
-	restored.RollBack()
-	require.NoError(t, restored.Start(f.newContext()))
+	f.bootReleasedImage(restored, image)
+	f.waitUntil(func(t *assert.CollectT) {
+		status, err := restored.GetStatus()
+		require.NoError(t, err)
+		require.Equal(t, "waiting", status.State)
+		require.Empty(t, status.HostID)
+	})
+	require.NoError(t, restored.Kill())
+}
+
+// The peers cannot tell this image from the intact disk of a host that was rolled back before the raise.
+func TestImageOfAHostThatHasMissedTheRaiseDoesNotServe(t *testing.T) {
+	t.Parallel()
+	f, image := startUpgradedCluster(t)
+	peer, restored := f.FindHost("a1"), f.FindHost("a3")
+	f.requireWholeBlockUsable(peer)
+	require.NoError(t, restored.Kill())
+	f.waitForOutput(peer, "The cluster version is 6", "cluster-version", "raise")
+	f.waitForOutput(f.FindHost("a2"), "The cluster version is 6", "cluster-version")
+
+	f.bootReleasedImage(restored, image)
 	var violation error
 	if restored.WaitUntilServing(f.newContext()) == nil {
 		violation = fmt.Errorf("%s serves, although containers on %s have every address", restored.Name, peer.Name)

@@ -133,6 +133,9 @@ func (h *Hello) checkFields() error {
 func (h *Handshaker) acceptLink(l *Link, request *Hello) error {
 	l.endpoint, l.dialID, l.HasFailedRedirect = request.Peer.Endpoint, request.DialID, request.HasFailedRedirect
 	l.RefusesSpokeRedirect = request.RefusesSpokeRedirect
+	if h.Incarnations.supersedeOldDisk(l, request) {
+		return nil
+	}
 	if err := checkVersion(request.Peer.Name, request.Peer.MaxVersion, h.State.Version()); err != nil {
 		return err
 	}

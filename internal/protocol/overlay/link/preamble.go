@@ -79,6 +79,7 @@ func (t *Table) handlePreamble(l *Link, body *Preamble) error {
 	}
 	l.PeerCluster, l.PeerVersion, l.IsPeerPartial, l.receivedPreamble = body.Cluster, body.Version, body.IsPartial, body
 	l.IsPeerConfirmed = l.IsPeerConfirmed || body.IsConfirmed
+	t.recordPeerVersion(l)
 	return l.storePreamble(t.State)
 }
 

@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
+	"ringlet/internal/protocol/overlay/expiring"
 	"ringlet/internal/core/replica"
 )
 
@@ -52,6 +53,8 @@ type Table struct {
 	expiry   *env.Task
 
 	preambleHash preambleHashCache
+	// peerVersions holds the last preamble's version of each recent neighbor.
+	peerVersions expiring.Cache[hostid.Node, versionedPeer]
 	dialTimeouts
 	livePeers
 }
@@ -63,6 +66,7 @@ func NewTable(host *Host, transport env.Transport, events Events) *Table {
 		ByID: make(map[env.LinkID]*Link), dialTimeouts: newDialTimeouts(host.Environment),
 	}
 	t.failures, t.recheck = make(map[string]failedPeer), env.NewTask(host.Environment, t.recheckFailures)
+	t.peerVersions = expiring.NewCache[hostid.Node, versionedPeer](host.Environment, peerVersionRetention)
 	t.expiry = env.NewTask(host.Environment, t.expireLinks)
 	return t
 }
