@@ -8,7 +8,7 @@ Four bugs had one cause: a drain was a flag in the memory of one host's refill p
 |---|---|
 | A field or state of the member's row | Commit 6a547762 rejects an unknown key in a row, so nothing would work below cluster version 6. |
 | A flood, as for endpoints | A host that misses it, or joins later, does not know. |
-| `IsLeaving` in the answer, and a list of nodes in an extension of the epoch (chosen) | An older coordinator obeys `IsLeaving` for votes and takeovers, and passes the list on unchanged. No cluster version is needed. |
+| `IsLeaving` in the answer, and a list of nodes in an extension of the epoch (chosen) | An older coordinator obeys `IsLeaving` for votes and takeovers, and passes the list on unchanged. The list needs no cluster version, but [the votes do](bugs/n685-old-daemon-counts-only-voters.md). |
 
 A host cannot request rounds until the list is right, because an older coordinator never corrects it. It requests them until the epoch after the first poll that it has answered with the new state. So no vote depends on the list. A rebooted host uses it to [count its witnesses](bugs/n671-drains-leave-too-few-witnesses.md).
 

@@ -18,7 +18,7 @@
 
 The leaver repeats its message until it is acknowledged, so the proxy may get it again after it has booted from an older disk. If the proxy compared its boot token with the one that it had at the arrival, it would then forget an accepted value and not count as rebooted. The message therefore names the proxy's token from an epoch. The model `delegation` (11,485 states) finds two values for one epoch without that rule, and without each of three others.
 
-**Still refused.** A proxy coordinates no round, so the site's own members must be a majority of its voters. A site of one host has two borrowed voters, which are a quorum unless a split also separates them from each other. A drain can be canceled, so it uses no proxy, and fails until the heal.
+**Still refused.** A proxy coordinates no round, so the site's own members must be a majority of its voters. A site of one host has two borrowed voters, which are a quorum unless a split also separates them from each other. If both passed their votes on, the loss of that host would leave a quorum that can start no round. Letting only one of the two leave is safe, but the other is then still refused. Proxies that coordinate were not built. `TestBorrowedVoterLeavesAOneHostSiteThatIsSplitInThree` is the expected failure. A drain can be canceled, so it uses no proxy, and fails until the heal.
 
 **Tests.** `membership/delegation_test.go`, four mutations in `rules_delegation.go`, and the campaign's action `leave_during_split`. In 3,000 schedules that were changed to always have such a site, 1,072 passed a vote on and 640 polled a proxy, with no violation.
 

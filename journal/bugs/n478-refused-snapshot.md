@@ -8,8 +8,18 @@
 
 **Fix.** [A proof of life outweighs the timeout](../proof-of-life-at-boot.md). The host is `unconfirmed`, and names the peer that refuses it.
 
-**What remains.** The snapshot's own executable decides. One of commit 6a547762 or earlier still serves after a raise, so the fix covers rotations from now on, and raises beyond version 6. Its peers could stop it only by falsely naming a clone, which would also discard an intact disk. That executable checks the reply's version range before it looks for a clone, so they would have to misstate the cluster version too. And they cannot tell the snapshot from a host that was rolled back just before the raise, or passed over by `raise --force`: both send the same hello, and the member table does not record which version a disk has had.
+**The executable of 6a547762.** The snapshot's own executable decides, and that one still takes a refusal for silence. But it sets its state aside when a peer names a clone. A daemon cannot open a state of a later cluster version, and a preamble follows the sync of its version. So a peer that has had a preamble of version 6 from a node, and then gets an old daemon's hello from it, has proof of an old disk. It names the earlier process as the clone, in a hello with the dialer's version, which that daemon checks first (`link/outdated.go`). The peer keeps this record in memory, for an hour.
 
-**Test.** `TestRecentImageThatItsPeersRefuseNeverServes`, and the model's rule `await_live_peer`. The tester's script passes with the key rotation once it accepts a refusal. No passing test has a raise, because no later version exists. `TestImageFromBeforeTheUpgradeDoesNotServeAfterTheRaise` runs the executable of 6a547762, and is the expected failure of the remainder.
+**What remains.**
+
+| Case | Why |
+|---|---|
+| A key rotation | The TLS handshake fails, so no peer can tell that daemon anything. |
+| The host has missed the raise | It sends the same hello as the intact disk of a host that was rolled back, which must keep serving. |
+| Every peer that it dials has restarted since the host stopped | They have no record. A logged one was not built. |
+
+A peer could instead send the ring's records that the dialer wrote, which prove an old disk stale and leave an intact one alone. We did not build that: the recipient soon rewrites such a record, and it needs a gossip link to a daemon that is refused.
+
+**Tests.** `TestRecentImageThatItsPeersRefuseNeverServes`, and the model's rule `await_live_peer`. `TestImageFromBeforeTheUpgradeIsSetAsideAfterTheRaise` runs the executable of 6a547762. The tester's script passes with the raise, and with the key rotation and the current executable, once it accepts a refusal. `TestImageOfAHostThatHasMissedTheRaiseDoesNotServe` is the expected failure.
 
 **Cost.** A host that reboots with a wrong key or an outdated executable serves nothing until that is corrected, or `confirm-state` runs.

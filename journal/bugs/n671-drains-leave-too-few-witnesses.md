@@ -17,4 +17,4 @@
 
 **Cost.** After a power failure, drained hosts that were active count as they did in commit 6a547762. So if half of a site is terminated, and the survivors lose power before a round has suspended those hosts, they need `confirm-state`. No rule can avoid that: they see what the snapshot and its outdated peers see.
 
-**Limit.** A coordinator of commit 6a547762 does not list drained hosts. A snapshot from an upgrade, with only such rounds since the drains, still counts only the voters, as assumption 5 of the safety page states.
+**Limit.** A coordinator of commit 6a547762 does not list drained hosts. But no votes move [while one may run](n685-old-daemon-counts-only-voters.md).

@@ -1,9 +1,13 @@
-# N687: a drained site of one host keeps its vote (open)
+# N687: a drained site kept its votes after another site's drain was canceled
 
-**Found by.** The campaign, in 1 of 100,000 schedules (seed 940039273). It was not run on real daemons.
+**Found by.** The campaign (seeds 940039273, 950105681 and 950131473). It was not run on real daemons.
 
-**Symptom.** Of three hosts, one of site a and the only one of site b are drained. After 30 s, the latter is still its domain's only voter, although an undrained host of site a is active. `drain` reports that, so nothing unsafe follows unless the operator ignores it.
+**Symptom.** Every host is drained, and one drain is then canceled. The hosts of another site keep their votes for a minute, so their `drain` fails.
 
-**Cause.** Not traced. No fix has been tried.
+**Cause.** A drained voter stops requesting rounds while all other hosts are drained, and only an epoch of the same domain resumed the requests. The voters' own reason for a round remained, but earlier rounds without a replacement had raised its back-off to a minute.
 
-**Test.** `TestDrainedSiteBorrowsTheLastUndrainedHost` replays the seed as an expected failure.
+**Fix.** An epoch of any domain resumes the requests (`resumeDrainRequests`).
+
+**Test.** `TestDrainedSiteBorrowsAHostAsSoonAsItsDrainIsCanceled`, which needs no particular seed.
+
+**Cost.** A drained host reads each domain's voters once per epoch.
