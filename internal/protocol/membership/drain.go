@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"ringlet/internal/advice"
 	"ringlet/internal/core/epoch"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/replica"
@@ -59,8 +60,7 @@ func (m *Membership) ExplainRemainingVote() string {
 	case index >= 0:
 		return m.ExplainMissingQuorum(epochs[index])
 	case !m.identity.ReleasesVotes:
-		return fmt.Sprintf("site %q may need its vote, which a drain moves only from cluster version %d; "+
-			"finish the upgrade with `ringlet cluster-version raise`, or run `ringlet leave`", epochs[0].Site, replica.FeatureDrainedVotes)
+		return advice.CauseVersionNotRaised.Explainf("site %q may need its vote, which a drain moves only from cluster version %d", epochs[0].Site, replica.FeatureDrainedVotes)
 	case !m.hasUndrainedPeer():
 		return fmt.Sprintf("it is a voter of site %q, and every other active host is drained too", epochs[0].Site)
 	default:

@@ -128,9 +128,11 @@ func TestHostWithAFailedDiskVoidsAMistakenReport(t *testing.T) {
 
 // The host's daemon is too old for the cluster version, so every handshake with it is refused.
 func TestRoundFencesNoHostWhoseHandshakesAreRefused(t *testing.T) {
-	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{}, 5)
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{FoundingVersion: replica.MaxVersion - 1}, 5)
 	operator, refused, id := sites[0][0], sites[0][4], sites[0][4].ID()
 	refused.Crash()
+	require.NoError(t, operator.RaiseVersion().Wait().Err)
+	cluster.RunFor(time.Second)
 	refused.Start()
 	refused.Node.Overlay.Self.MaxVersion = replica.MaxVersion - 1
 	cluster.RunFor(time.Minute)

@@ -11,8 +11,8 @@ import (
 	"ringlet/internal/core/env"
 	"ringlet/internal/core/hostid"
 	"ringlet/internal/core/messaging"
-	"ringlet/internal/protocol/overlay/expiring"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/overlay/expiring"
 )
 
 // Events is how the Table calls the components above it.
