@@ -19,7 +19,7 @@ The layout of the rules has [since changed](port-chains.md).
 | Priority -99 | `portmap` appends its rules after those of kube-proxy, and that order must stay. It means that a stale rule of `portmap` shadows ours, so the DEL of a container from an earlier release removes that rule itself. |
 | Masquerading by source and destination | A packet mark would be one more bit to share with other programs. |
 
-**Loopback.** A connection from 127.0.0.1 needs `route_localnet` on the host's end, which also lets the container address the host's loopback services. Two rules of the NAT hook drop such connections, and those of a neighbor to a port that is published only on 127.0.0.1. `::1` cannot be routed to a container, so it is not mapped, and a client of `localhost` gets a refusal at once.
+**Loopback.** A connection from 127.0.0.1 first relied on `route_localnet` on the host's end, which also let the container address the host's loopback services whenever the rules were missing. [N492](bugs/n492-loopback-flow.md) replaced it. Two rules drop the connections of a neighbor to a port that is published only on 127.0.0.1. `::1` cannot be routed to a container, so it is not mapped, and a client of `localhost` gets a refusal at once.
 
 **A reload of the firewall** deletes the table, as it deletes `portmap`'s chains. ADD therefore also writes a record, and the daemon compares records and rules every 2 s, or every 5 s while there is no record. It restores a record only while the pair exists and the address is allocated to it. If a rule is missing, it rewrites all recorded rules, newest first, [at the end of the chain](bugs/n542-repair-reverses-port-precedence.md). The first version added only the missing ones, in the order of the file names, and a model acting as a tester found that the earlier of two containers could then take their shared port. A missing record deletes nothing, and the daemon [writes it again](bugs/n439-port-records-not-recovered.md) from the rules. There is no lock between the daemon and the plugins, since a paused daemon must not block a DEL. The plugin removes the record before the rules, and the daemon reads the rules before the records. The worst race adds a rule twice, or restores one until the next pass.
 

@@ -1,4 +1,4 @@
-# N492: a flow to 127.0.0.1 outlived the repair of the firewall
+# N492: after a firewall flush, a container reached the host's 127.0.0.1
 
 **Found by.** A model acting as a tester, on commit 6a547762.
 
@@ -6,15 +6,23 @@
 
 **Cause.** The guard was in a NAT chain, which sees only a flow's first packet.
 
-**Fix.** The guard is a filter chain of priority `raw`. It sees every packet, before the translation that gives a reply the destination 127.0.0.1. The first ADD or repair replaces the chains of an earlier release.
+**First fix.** The guard became a filter chain of priority `raw`, which sees every packet. The container still reached `127.0.0.1` from a flush until the repair, or for as long as the daemon was down.
 
-**Rejected.** Two ways to keep the guard during the reload itself, which the repair ends within 5 s:
+**Second fix.** The flush deleted the guard, but not the reason for it: `route_localnet` on the host's end. No pair has that setting now, so without Ringlet's rules the kernel itself drops such packets. The kernel needs the setting only in two route lookups of a loopback client's connection. So the rules replace the client's address just before each lookup, and restore it just after (`hostport/loopback.go`). The daemon clears the setting on the pairs of commit 6a547762.
 
-- A `tc` filter on the host's end would survive the flush, but the plugin `bandwidth` fails on an interface that already has an ingress discipline.
-- `nft flush ruleset` skips a table that a process owns. But a saved ruleset then contains that table, and loading it fails.
+| Option, not built | Why not |
+|---|---|
+| A `tc` filter on the host's end | The plugin `bandwidth` fails on an interface that already has an ingress discipline. |
+| A BPF program at the `tcx` hook | It needs Linux 6.6, and its attachment waits for an RCU grace period, in every ADD with a port. |
+| A table that a process owns, which `nft flush ruleset` skips | A saved ruleset then contains that table, and loading it fails. It also ends with the daemon. |
+| A routing rule | It must precede the rule of the table `local`, and fails open when a network manager deletes it. |
 
-Neither was built, so the test below marks the time before the repair as an expected failure.
+**Tests.** `TestContainerNeverReachesTheHostsLoopback`, and `TestLoopbackClientReachesAPublishedPortWithoutRouteLocalnet` for TCP, fragments, ICMP errors, a saved firewall and the upgrade. Both fail without the fix.
 
-**Test.** `TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall`.
+**Cost.**
 
-**Cost.** Two one-byte comparisons for each IPv4 packet, on a host that has published a port.
+- Four more chains of one rule, on a host that has published an IPv4 port. 300,000 pings of `127.0.0.1` took 3.81, 3.75 and 3.35 s with them, and 3.53, 3.63 and 3.49 s without, alternately on three cores of a busy machine.
+- Linux 7.3 refuses rules that write a header in a user namespace. The plugin then omits the writes, so on a host that is an unprivileged container, published ports answer on every address but `127.0.0.1`.
+- After a rollback to commit 6a547762, the first flush of the firewall ends the same access for the containers that are already running.
+
+**Not covered.** `portmap` and kube-proxy set `route_localnet` for their own mappings, with their own guards.

@@ -1,9 +1,12 @@
 package containers
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -12,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"ringlet/internal/testing/knownbug"
+	"ringlet/internal/platform/hostport"
 	"ringlet/internal/testing/prerequisite"
 )
 
-func TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall(t *testing.T) {
+func TestContainerNeverReachesTheHostsLoopback(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		createUplink(t)
 		host := startSingleHost(t, fleetBlock)
@@ -39,11 +42,7 @@ func TestFlowToTheHostsLoopbackEndsWithTheRepairOfTheFirewall(t *testing.T) {
 		require.NoError(t, host.Signal(unix.SIGSTOP))
 		// The new rules track the flow, and decide that it needs no translation.
 		runCommand(t, "nft", "flush ruleset; add table ip other { chain translate { type nat hook prerouting priority 0; tcp dport 1 redirect; }; }")
-		var violation error
-		if isDelivered() {
-			violation = errors.New("the container reaches 127.0.0.1 before the repair")
-		}
-		knownbug.ExpectFailure(t, "N492", violation, "before the repair")
+		require.False(t, isDelivered(), "the container reaches 127.0.0.1 before the repair")
 		require.NoError(t, host.Signal(unix.SIGCONT))
 		waitUntil(t, "CHECK succeeds", func() bool { return host.runPluginCommand("CHECK", attached).Code == 0 })
 		require.False(t, isDelivered())
@@ -111,5 +110,56 @@ func TestCheckAcceptsThePublishedPortsOfTheOtherRelease(t *testing.T) {
 		require.Zero(t, host.runPluginCommand("CHECK", attached))
 		require.NoError(t, host.Signal(unix.SIGCONT))
 		waitForSuccess(t, "nft", "list", "chain", "ip", "ringlet_hostports", "guard_loopback")
+	})
+}
+
+func TestLoopbackClientReachesAPublishedPortWithoutRouteLocalnet(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		container, call := newVethContainer(t, "server")
+		server := listenUDP(t, container, "127.0.0.1")
+		call.fields = formatPortMappings(`"hostPort": 8080, "containerPort": 80`,
+			fmt.Sprint(`"hostPort": 8080, "protocol": "udp", "containerPort": `, getDestination(server, "127.0.0.1").Port()))
+		host.attachContainer(call)
+		serveSourceAddress(t, container)
+		setting := "/proc/sys/net/ipv4/conf/" + hostport.ListOwners(host.runtimeDirectory)[0].HostInterface + "/route_localnet"
+		client, err := net.DialUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 5)}, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 9), Port: 8080})
+		require.NoError(t, err)
+		deadline := time.Now().Add(waitTimeout)
+		require.NoError(t, errors.Join(client.SetDeadline(deadline), server.SetDeadline(deadline)))
+		// Its size needs fragments.
+		message, buffer := bytes.Repeat([]byte("0123"), 1000), make([]byte, 5000)
+		checkTraffic := func() {
+			runCommand(t, formatSourceRequest("127.0.0.1:8080")...)
+			_, err := client.Write(message)
+			require.NoError(t, err)
+			count, source, err := server.ReadFromUDP(buffer)
+			require.NoError(t, err)
+			_, err = server.WriteToUDP(buffer[:count], source)
+			require.NoError(t, err)
+			count, err = client.Read(buffer)
+			require.NoError(t, err)
+			require.Equal(t, message, buffer[:count])
+		}
+		checkTraffic()
+
+		t.Log("the daemon clears the setting of commit 6a547762")
+		host.stopWithSignal(os.Kill)
+		writeFile(t, setting, "1")
+		host.restartDaemon()
+		waitForSuccess(t, "grep", "-qx", "0", setting)
+
+		t.Log("a saved firewall works without a repair")
+		host.stopWithSignal(os.Kill)
+		runCommand(t, "sh", "-ec", "{ echo flush ruleset; nft list ruleset; } >/run/saved.nft; nft -f /run/saved.nft")
+		checkTraffic()
+
+		t.Log("an ICMP error reaches the client")
+		require.NoError(t, server.Close())
+		_, err = client.Write([]byte{1})
+		require.NoError(t, err)
+		_, err = client.Read(buffer)
+		require.ErrorIs(t, err, unix.ECONNREFUSED)
 	})
 }

@@ -122,12 +122,16 @@ func matchLocalDestination() expressions {
 
 // matchDestinationNAT matches a connection whose destination has been translated.
 func matchDestinationNAT() expressions {
-	zero, mask := make([]byte, 4), binary.NativeEndian.AppendUint32(nil, destinationNATStatus)
+	mask := binary.NativeEndian.AppendUint32(nil, destinationNATStatus)
 	load := newExpression("ct", nil, field{unix.NFTA_CT_DREG, unix.NFT_REG_1}, field{unix.NFTA_CT_KEY, unix.NFT_CT_STATUS})
-	operands := append(encodeValue(unix.NFTA_BITWISE_MASK, mask), encodeValue(unix.NFTA_BITWISE_XOR, zero)...)
-	applyMask := newExpression("bitwise", operands, field{unix.NFTA_BITWISE_SREG, unix.NFT_REG_1},
+	return compareLoaded(append(load, applyMask(mask)...), unix.NFT_CMP_NEQ, make([]byte, len(mask)))
+}
+
+// applyMask clears the bits of the first register that mask lacks.
+func applyMask(mask []byte) expressions {
+	operands := append(encodeValue(unix.NFTA_BITWISE_MASK, mask), encodeValue(unix.NFTA_BITWISE_XOR, make([]byte, len(mask)))...)
+	return newExpression("bitwise", operands, field{unix.NFTA_BITWISE_SREG, unix.NFT_REG_1},
 		field{unix.NFTA_BITWISE_DREG, unix.NFT_REG_1}, field{unix.NFTA_BITWISE_LEN, uint32(len(mask))})
-	return compareLoaded(append(load, applyMask...), unix.NFT_CMP_NEQ, zero)
 }
 
 func loadValue(register uint32, value []byte) expressions {

@@ -21,16 +21,18 @@ type Repairer struct {
 	// generation is 0 after any other pass.
 	generation uint32
 	owners     []Owner
+	// isConverted has the owners of the last pass, whose interfaces lack route_localnet.
+	isConverted map[Owner]bool
 }
 
 // Repair is the function of that name. Calls must not overlap.
 func (r *Repairer) Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
-	current := Repairer{readGeneration(), ListOwners(runtimeDirectory)}
+	current := Repairer{readGeneration(), ListOwners(runtimeDirectory), map[Owner]bool{}}
 	if r.generation != 0 && r.generation == current.generation && slices.Equal(r.owners, current.owners) &&
 		!slices.ContainsFunc(r.owners, func(owner Owner) bool { return IsInterfaceGone(owner.HostInterface) }) {
 		return nil
 	}
-	*r = Repairer{}
+	*r = Repairer{isConverted: r.isConverted}
 	var pass repairPass
 	err := runTransaction(func(change *transaction) error {
 		pass = repairPass{transaction: change, runtimeDirectory: runtimeDirectory, isHolder: isHolder}
@@ -39,6 +41,13 @@ func (r *Repairer) Repair(runtimeDirectory string, isHolder func(hostInterface s
 	if err != nil {
 		return err
 	}
+	for _, owner := range current.owners {
+		if !r.isConverted[owner] {
+			owner.disableLoopbackRouting()
+		}
+		current.isConverted[owner] = true
+	}
+	r.isConverted = current.isConverted
 	if pass.intactCount == len(current.owners) && pass.intactCount == len(pass.rulesByOwner) {
 		*r = current
 	}

@@ -1,7 +1,6 @@
 package hostport
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -36,7 +35,7 @@ func getFamily(address netip.Addr) uint8 {
 	return unix.NFPROTO_IPV6
 }
 
-// baseChain is a hook. Only the first packet of a connection traverses one whose kind is "nat".
+// baseChain is a hook, unless kind is empty. Only the first packet of a connection traverses one whose kind is "nat".
 type baseChain struct {
 	name, kind string
 	hook       uint32
@@ -47,39 +46,41 @@ type baseChain struct {
 // buildNATChains keeps the number of rules that commit 6a547762 expects in each chain. Its plugin
 // and its daemon share the table with this release's during an upgrade or a rollback.
 func buildNATChains(family uint8) []baseChain {
-	toHost := matchDestinationOutsideSet(family, serviceSet)
+	toHost, outputTarget := matchDestinationOutsideSet(family, serviceSet), localMappingChain
 	if family == unix.NFPROTO_IPV6 {
 		// The kernel routes no packet from ::1 to a container, so a client must get a refusal and try 127.0.0.1.
 		toHost = append(toHost, matchDestination(family, unix.NFT_CMP_NEQ, netip.IPv6Loopback().AsSlice())...)
+		outputTarget = mappingChain
 	}
-	toMappings := slices.Concat(toHost, matchLocalDestination(), jumpToChain(mappingChain))
+	toHost = append(toHost, matchLocalDestination()...)
+	toMappings := slices.Concat(toHost, jumpToChain(mappingChain))
 	toMasquerading := slices.Concat(matchDestinationNAT(), jumpToChain(masqueradeChain))
 	return []baseChain{
 		{"prerouting", "nat", unix.NF_INET_PRE_ROUTING, destinationNATPriority, append(buildLoopbackGuards(family), toMappings)},
-		{"output", "nat", unix.NF_INET_LOCAL_OUT, destinationNATPriority, []expressions{toMappings}},
+		{"output", "nat", unix.NF_INET_LOCAL_OUT, destinationNATPriority, []expressions{slices.Concat(toHost, jumpToChain(outputTarget))}},
 		{"postrouting", "nat", unix.NF_INET_POST_ROUTING, sourceNATPriority, []expressions{toMasquerading}},
 	}
 }
 
-// buildLoopbackGuards returns the rules without which route_localnet, on the host's end of a pair, would open the
-// host's loopback services to its container. A neighbor could also reach a port that is published only on 127.0.0.1.
+// buildLoopbackGuards returns the rules without which a neighbor could reach a port that is published only on 127.0.0.1.
 func buildLoopbackGuards(family uint8) []expressions {
 	if family == unix.NFPROTO_IPV6 {
 		return nil
 	}
-	const loopbackIndex = 1
-	fromOutside := matchMeta(unix.NFT_META_IIF, unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, loopbackIndex))
+	fromOutside := matchOtherInputThanLoopback()
 	return []expressions{
 		slices.Concat(matchDestination(family, unix.NFT_CMP_EQ, loopbackNetwork), fromOutside, dropPacket()),
 		slices.Concat(matchSource(family, loopbackNetwork), fromOutside, dropPacket()),
 	}
 }
 
-func buildBaseChains(family uint8) []baseChain {
-	if guards := buildLoopbackGuards(family); guards != nil {
-		return append(buildNATChains(family), baseChain{"guard_loopback", "filter", unix.NF_INET_PRE_ROUTING, rawPriority, guards})
+// buildBaseChains lists the target of a jump before its rule.
+func buildBaseChains(family uint8, canRewrite bool) []baseChain {
+	if family == unix.NFPROTO_IPV6 {
+		return buildNATChains(family)
 	}
-	return buildNATChains(family)
+	guard := baseChain{"guard_loopback", "filter", unix.NF_INET_PRE_ROUTING, rawPriority, buildLoopbackGuards(family)}
+	return append(slices.Concat(buildLoopbackChains(canRewrite), buildNATChains(family)), guard)
 }
 
 // hasChains is false after an error, which the transaction that adds the chains then reports.
@@ -100,7 +101,8 @@ func (t *transaction) hasChains(family uint8, chains []baseChain) bool {
 
 // ensureBaseChains keeps the containers' rules, so concurrent transactions may all repeat its changes.
 func (t *transaction) ensureBaseChains(family uint8) {
-	if t.hasChains(family, buildBaseChains(family)) && t.hasServiceSet(family) {
+	chains := buildBaseChains(family, !t.followsRefusal)
+	if t.hasChains(family, chains) && t.hasServiceSet(family) {
 		return
 	}
 	table := newPayload(family).AddString(unix.NFTA_TABLE_NAME, tableName).Add(unix.NFTA_TABLE_FLAGS, encodeInteger(0))
@@ -109,11 +111,14 @@ func (t *transaction) ensureBaseChains(family uint8) {
 		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, name))
 	}
 	t.ensureServiceSet(family)
-	for _, chain := range buildBaseChains(family) {
-		hook := rtnetlink.Attributes{}.Add(unix.NFTA_HOOK_HOOKNUM, encodeInteger(chain.hook)).
-			Add(unix.NFTA_HOOK_PRIORITY, encodeInteger(uint32(chain.priority)))
-		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, describeChain(family, tableName, chain.name).
-			AddString(unix.NFTA_CHAIN_TYPE, chain.kind).Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook))
+	for _, chain := range chains {
+		description := describeChain(family, tableName, chain.name)
+		if chain.kind != "" {
+			hook := rtnetlink.Attributes{}.Add(unix.NFTA_HOOK_HOOKNUM, encodeInteger(chain.hook)).
+				Add(unix.NFTA_HOOK_PRIORITY, encodeInteger(uint32(chain.priority)))
+			description = description.AddString(unix.NFTA_CHAIN_TYPE, chain.kind).Add(unix.NLA_F_NESTED|unix.NFTA_CHAIN_HOOK, hook)
+		}
+		t.appendChange(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, description)
 		// Without a handle, this deletes every rule of the chain.
 		t.appendChange(unix.NFT_MSG_DELRULE, 0, selectChainRules(family, tableName, chain.name))
 		for _, body := range chain.rules {

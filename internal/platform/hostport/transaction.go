@@ -49,19 +49,23 @@ type transaction struct {
 	hasDeletion bool
 	// followsConflict means that the kernel has refused the changes of an earlier attempt.
 	followsConflict bool
+	// followsRefusal means that it has refused them with EPERM. See buildLoopbackChains.
+	followsRefusal bool
 }
 
 // runTransaction commits the changes of prepare. It starts again if another transaction
 // has interrupted a listing, or has changed an object since it was listed.
 func runTransaction(prepare func(*transaction) error) (err error) {
-	followsConflict := false
+	followsConflict, followsRefusal := false, false
 	for range maxAttemptCount {
 		err = attemptTransaction(func(current *transaction) error {
-			current.followsConflict = followsConflict
+			current.followsConflict, current.followsRefusal = followsConflict, followsRefusal
 			return prepare(current)
 		})
 		if errors.Is(err, errConflict) {
 			followsConflict = true
+		} else if errors.Is(err, unix.EPERM) && !followsRefusal {
+			followsRefusal = true
 		} else if !errors.Is(err, rtnetlink.ErrInterrupted) {
 			break
 		}

@@ -209,11 +209,6 @@ func (p *Pair) EnsureHostSource(fallback netip.Addr) error {
 	return nil
 }
 
-// EnableLoopbackRouting lets the host's connections from 127.0.0.1 follow a port mapping to the container.
-func (p *Pair) EnableLoopbackRouting() error {
-	return sysctl.WriteValue("ipv4/conf/"+p.HostName+"/route_localnet", "1")
-}
-
 // prepareHostIPv6 keeps the container from advertising itself as the host's router. If
 // IPv6 is not used, that also spares the kernel a walk of its IPv6 routes.
 func (p *Pair) prepareHostIPv6(isUsed bool) error {

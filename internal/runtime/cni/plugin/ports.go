@@ -143,11 +143,6 @@ func (d vethDriver) publishPorts(pair *veth.Pair, ports []publishedPort, address
 	if len(mappings) == 0 && !owner.HasRecord() {
 		return nil
 	}
-	if slices.ContainsFunc(mappings, func(mapping hostport.Mapping) bool { return mapping.Host.Addr().Is4() }) {
-		if err := pair.EnableLoopbackRouting(); err != nil {
-			return err
-		}
-	}
 	return d.setMappings(owner, mappings)
 }
 
