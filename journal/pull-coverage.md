@@ -61,6 +61,8 @@ Below cluster version 5 every link pushed and every pull compared hashes, even o
 
 ## Limits of earlier tests that did not return
 
+These figures are of that time. Faster waves have since [brought most limits back](review-of-changed-tests.md#fourth-review).
+
 | Test | Earlier limit | Measured | Reason |
 |---|---|---|---|
 | `TestLoadedFleetConvergesSoonAfterAnyHeal` | 1 s | 1.3 to 3.5 s | Under load a wave leaves once a second, after 250 ms per hop to the root. Waves that follow each pull at once would add frames during a mass failure; they were not built. |

@@ -115,3 +115,5 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 `TestBurstDuringSplitWaitsForNoPeer` required equal digests within 3 s of the end of its load. One seed then took 3.85 s. Every record that existed at the end had reached every host after 0.85 s, but a round of defragmentation started 0.2 s after the end, and its returns and merges took three more waves. The design lets such a round start up to 3 s after the load, so the limit held only by chance. Of 48 seeds, 2 had unequal digests at the end on 7b2db38a (for at most 0.3 s), and 5 do now.
 
 The test now requires the existing records everywhere within 2 s, which is stricter, and equal digests within 5 s, **which is weaker**. A first version allowed 10 s; an independent reviewer, a model, rejected that.
+
+## Fourth review

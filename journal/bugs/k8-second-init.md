@@ -1,6 +1,6 @@
 # K8: a second `init` out of every member's reach
 
-**Status.** Fixed by the [founding token](../founding-token.md), which refutes the proof below and replaces the record beside the key file.
+**Status.** Fixed by the [founding token](../founding-token.md), which refutes the proof below and replaces the record beside the key file. A new key, a restored token or `--without-token` still founds a second cluster, which is the expected failure in `TestSecondClusterOnTheBlockFailsCheck`.
 
 **Found.** The documents stated it as an assumption. A reinstalled only seed without `cluster-id` founds a second cluster if `init` runs while it is cut off.
 

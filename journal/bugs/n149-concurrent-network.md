@@ -25,3 +25,5 @@ A network also no longer counts if it lists fewer auxiliary addresses than the p
 **Tests.** `TestCreationReservesItsAuxiliaryAddressAfterAStalledOneIsListed`, which was the expected failure, `TestOlderEngineGetsNoUnreservedAuxiliaryAddressAfterAStalledCreation`, `TestEngineThatStopsNamingEndpointsGetsNoReservedAddress`, and `TestDockerStaticAddressWorksAfterAFailedCreation` with dockerd 20.10. The tests of auxiliary addresses also passed with a dockerd built from `github.com/moby/moby/v2` at `v2.0.0-beta.14`, which CI does not run.
 
 **What remains.** Before Docker 29, a third creation that begins while the stalled network is listed and the second is not ends the second too early. Its remaining auxiliary addresses are then allocated to that network alone, so they stay unique while it exists.
+
+**Expected failure.** `TestThirdCreationAfterAStalledOnePreventsNoReservation` shows what remains.

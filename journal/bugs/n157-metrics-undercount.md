@@ -17,3 +17,5 @@
 ## The client's send time
 
 The CNI plugins and `ringlet` now send their `CLOCK_MONOTONIC` in the header `Ringlet-Send-Time`, and the metrics begin there. The expected failure asserts the correct count; its raw request now carries the header. Docker's requests, and those of other API clients without it, are still measured from the read. The header does not set deadlines, because a client in another time namespace would have every request refused. It costs one `clock_gettime` on each side.
+
+**Expected failure.** `TestAllocationWithoutASendTimeThatWaitedForAPausedDaemonCountsAsLate` shows what remains.

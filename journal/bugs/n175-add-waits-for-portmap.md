@@ -15,3 +15,5 @@ A model acting as a tester found it. The container had a published port.
 **Second failed attempt.** The ADD ended `portmap` at the deadline only if `/proc/locks` had shown it waiting for one holder for a second. That passed both tests, but Podman sends a DEL before it reports a failed ADD, and the DEL needs the same lock. With the lock held for 8 s, `podman run` failed after 8.2 s, where it now succeeds after 8.2 s. A DEL that does not wait would free the address while its rules may exist, which is [N39](n39-stale-port-mapping.md).
 
 **Fix.** `ringlet-veth` [no longer runs `portmap`](../port-mappings.md), and takes no xtables lock (`TestPublishedPortNeedsNoXtablesLock`). A chained `portmap` still waits for it.
+
+**Expected failure.** `TestChainedPortmapDoesNotWaitForTheXtablesLock` shows what remains.

@@ -8,4 +8,6 @@
 
 **What remains.** If the record and the rules are both lost within one repair interval, 5 s at most, or while no daemon runs, nothing holds the mappings.
 
-**Tests.** `TestPublishedPortsReturnInOrderAfterTheLossOfTheRuntimeDirectory`, `TestRecoveredRecordsKeepThePrecedenceOfBothFamilies` and `TestRecordOfRulesThatWereDeletedAfterTheListingIsRemoved`.
+**Tests.** `TestPublishedPortsReturnInOrderAfterTheLossOfTheRuntimeDirectory`, `TestRecoveredRecordsKeepThePrecedenceOfBothFamilies` and `TestRecordOfRulesThatWereDeletedAfterTheListingHasNoMappings`.
+
+**Expected failure.** `TestPublishedPortReturnsAfterTheLossOfItsRecordAndItsRules` shows what remains.

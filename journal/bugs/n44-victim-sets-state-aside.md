@@ -21,3 +21,5 @@ A recipient that learned of the loss before its confirmation still lost its allo
 **Failed attempt.** Passing on every allocation made a real image hold an address that it had released, and that another container had by then. An earlier boot's allocation of a lost address is now omitted.
 
 **What remains.** Repeated requests are refused until the old identity is reclaimed, as in K7. Dropping only the range would need a proof that the disk is current, which [a boot round](../boot-round.md) was meant to give. The cause is the donor's forgotten grant, K4.
+
+**Expected failure.** `TestHostAnswersARepeatedRequestAfterAnOldDiskHasTakenAnotherAddress` shows what remains.

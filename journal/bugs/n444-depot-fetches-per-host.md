@@ -22,3 +22,5 @@ At a founding, the downlink dials up to three hosts of the depot, and each fetch
 **What remains.** A timeout from the last received byte was not built; it needs progress reports from the transport. If the uplink's host is dead but still active, the joiners wait about 10 s and then fetch the state separately.
 
 **Tests.** `TestJoinersOfADepotFetchTheStateOverItsLinkOnce`, and those of `spokeseeds_test.go`.
+
+**Expected failure.** `TestJoinersOfADepotGetTheStateWithoutTheHostOfTheirUplink` shows what remains.

@@ -9,3 +9,5 @@
 **Fix.** The ring's record carries the pin, through grants, exports, refused grants and takeovers. [Pins travel in the ring](../pins.md) has the options and the cost.
 
 **Tests.** `TestPinFollowsItsAddressToTheNextOwner` covers the five ways, and drops every grant message. The mutations `transfer-drops-pin` and `takeover-drops-pin` each fail it. `TestRingDropsAPinThatHasEndedOrExpired` and `TestNoRecordIsPinnedBeforeTheRaiseToVersion6` check when there is no mark.
+
+**Expected failure.** Below cluster version 6 no record carries a pin, which `TestPinFollowsItsAddressBelowVersion6` shows.

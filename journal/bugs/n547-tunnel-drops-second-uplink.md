@@ -15,3 +15,5 @@
 **Cost.** Two netlink queries for each reload.
 
 **Remainder.** If the advertised address is on a bridge, the loopback interface or a NAT gateway, packets must still arrive on an interface that leads to a member.
+
+**Expected failure.** `TestTunnelAcceptsMembersOnABridgeWithTheAdvertisedAddress` shows what remains.

@@ -13,3 +13,5 @@
 **Cost.** See N616 for a rollback.
 
 **Remainder.** A rule with a priority below 82 still comes first. `wg-quick` with a default route adds its rules before all that exist.
+
+**Expected failure.** `TestEarlierRoutingRuleOfAVPNDoesNotHideTheRoutesToOtherHosts` shows what remains.

@@ -13,3 +13,5 @@
 **Cost.** One comparison for each forwarded packet; not measured. A masqueraded container cannot answer a TCP connection whose SYN bypassed its host.
 
 **Remainder.** An invalid packet from or to a reserved address passes.
+
+**Expected failure.** `TestInvalidPacketForAReservedMachineDoesNotLeaveWithTheContainersAddress` shows what remains.

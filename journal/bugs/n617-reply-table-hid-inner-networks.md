@@ -13,3 +13,5 @@
 **Cost.** One request for each such destination.
 
 **Remainder.** The table still hides an inner network that lies within one of those destinations.
+
+**Expected failure.** `TestFirstInterfaceRepliesToAnInnerNetworkWithinTheBlockOfTheSecond` shows what remains.

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/runtime/savedstate"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -111,6 +113,11 @@ func TestSecondClusterOnTheBlockFailsCheck(t *testing.T) {
 	_, err := seed.RunCommand(f.newContext(), "init", "--without-token")
 	require.NoError(t, err)
 	foreignID := f.getClusterID(seed)
+	var violation error
+	if foreignID != f.getClusterID(f.FindHost("a2")) {
+		violation = errors.New("two clusters own the block")
+	}
+	knownbug.ExpectFailure(t, "K8", violation, "two clusters own the block")
 	require.NoError(t, f.Heal())
 	f.waitForOutput(seed, "like this cluster, "+foreignID, "status")
 	// Only the members that dial the seed meet its cluster, but the check of any member asks them.

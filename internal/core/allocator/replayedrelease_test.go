@@ -1,12 +1,15 @@
 package allocator
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
+	"ringlet/internal/testing/knownbug"
 )
 
 var releasedSpan = block.NewSpan(10, 11)
@@ -47,4 +50,18 @@ func TestRestartChecksTheNamespaceOfARevokedAddressThatWasStillGated(t *testing.
 	for _, restored := range f.restoreInBoot(t, 1) {
 		require.Len(t, restored.Quarantine.BeginScan().Attachable, 1)
 	}
+}
+
+func TestRestartDoesNotReviveTheReleaseOfADisownedAddressBelowVersion4(t *testing.T) {
+	f := releaseStartingContainer(t)
+	f.Quarantine.FinishScan(f.Quarantine.BeginScan(), block.NewSet(), true)
+	f.Revoke(releasedSpan)
+	require.Empty(t, f.restoreInBoot(t, 1)[0].Quarantine.BeginScan().Attachable)
+	// A log below cluster version 4 has neither kind of entry.
+	f.entries = slices.DeleteFunc(f.entries, func(entry logEntry) bool { return entry.kind == EntryPass || entry.kind == entryChangeCount })
+	var violation error
+	if len(f.restoreInBoot(t, 1)[0].Quarantine.BeginScan().Attachable) > 0 {
+		violation = errors.New("a new interface in the former namespace would make the host claim the address")
+	}
+	knownbug.ExpectFailure(t, "N406", violation, "would make the host claim the address")
 }

@@ -92,3 +92,13 @@ func TestInterfaceWithTheDefaultRouteRepliesToAnEarlierInnerNetworkBehindAVeth(t
 	require.NoError(t, f.checkRoute("172.17.0.2", "inner0"))
 	knownbug.ExpectFailure(t, "N639", f.checkRoute("172.17.0.2 from 10.1.0.9", "inner0"), "dev eth0")
 }
+
+func TestFirstInterfaceRepliesToAnInnerNetworkWithinTheBlockOfTheSecond(t *testing.T) {
+	f := newFixture(t)
+	f.attachInterface("eth0", 1)
+	f.attachInterface("eth1", 2)
+	f.runInContainer("ip link add docker0 up type veth peer name inner")
+	f.runInContainer("ip address add 10.2.200.1/24 dev docker0")
+	require.NoError(t, f.checkRoute("10.2.200.2", "docker0"))
+	knownbug.ExpectFailure(t, "N617", f.checkRoute("10.2.200.2 from 10.1.0.9", "docker0"), "dev eth0")
+}

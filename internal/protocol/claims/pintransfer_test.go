@@ -1,6 +1,7 @@
 package claims_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"ringlet/internal/core/replica"
 	"ringlet/internal/core/ring"
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -80,6 +82,19 @@ func TestPinFollowsItsAddressToTheNextOwner(t *testing.T) {
 			require.NoError(t, operator.Claim(offset).Wait().Err)
 		})
 	}
+}
+
+func TestPinFollowsItsAddressBelowVersion6(t *testing.T) {
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, FoundingVersion: replica.Version5}, 4)
+	cluster.RunFor(refilltest.SettleTime)
+	offset := pinOwnAddress(t, cluster, sites[0][0])
+	require.NoError(t, sites[0][1].Reclaim(true, simulator.DestroyHosts(sites[0][0])...).Wait().Err)
+	cluster.RunFor(2 * time.Minute)
+	var violation error
+	if !slices.Contains(listFreePins(cluster), offset) {
+		violation = errors.New("the next owner has no pin")
+	}
+	knownbug.ExpectFailure(t, "N510", violation, "has no pin")
 }
 
 func leaveSite(t *testing.T, _ *simulator.Host, site []*simulator.Host) {

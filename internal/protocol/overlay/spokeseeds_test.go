@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"ringlet/internal/core/codec"
 	"ringlet/internal/protocol/overlay/link"
+	"ringlet/internal/testing/knownbug"
 )
 
 func countStateBytes(holder *host) (byteCount int) {
@@ -54,5 +56,9 @@ func TestJoinersOfADepotGetTheStateWithoutTheHostOfTheirUplink(t *testing.T) {
 	endpoint := f.hosts[0].topology.SelectSpokeRedirect(f.addHost("b").peer)
 	f.killHosts(f.hosts[slices.IndexFunc(f.hosts, func(candidate *host) bool { return candidate.peer.Endpoint == endpoint })])
 	f.startJoiners()
-	f.runUntil(time.Minute, "the joiners have the state", f.isConverged)
+	var violation error
+	if duration := f.runUntil(time.Minute, "the joiners have the state", f.isConverged); duration > link.HandshakeTimeout {
+		violation = fmt.Errorf("the joiners have waited %v for the dead host", duration)
+	}
+	knownbug.ExpectFailure(t, "N444", violation, "for the dead host")
 }

@@ -15,6 +15,8 @@ import (
 	"ringlet/internal/protocol/overlay/gossip"
 	"ringlet/internal/protocol/overlay/link"
 	"ringlet/internal/protocol/overlay/router"
+	"ringlet/internal/protocol/overlay/topology"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator/network"
 )
 
@@ -68,22 +70,30 @@ func TestTreeRepairsItselfAfterLosingRoots(t *testing.T) {
 	}
 }
 
-func TestPausedHostsDelayRecordsOnlyUntilTheirLinksFail(t *testing.T) {
+// measureDelayBesidePausedHosts writes records for a second beside paused, and returns the time from then to convergence.
+func (f *fleet) measureDelayBesidePausedHosts(paused []*host) time.Duration {
+	f.pauseOutsideFleet(paused...)
+	f.handleMessage = func(receiver *host, _ delivery) { assert.NotZero(f.t, receiver.State.Ring().Digest()) }
+	f.writeRecords(f.hosts[0], 1)
+	f.hosts[0].Broadcast(messaging.Site, causalKind, 0)
+	f.runUntil(10*gossip.LazyFloodDelay, "a causal flood passes the paused hosts", func() bool {
+		return !slices.ContainsFunc(f.hosts, func(current *host) bool { return len(current.deliveries) == 0 })
+	})
+	f.runGrants(100, time.Second)
+	delay := f.runUntil(env.IdleTimeout+env.HeartbeatInterval, "convergence", f.isConverged)
+	assert.Zero(f.t, f.counters["overlay.ring_comparisons"])
+	return delay
+}
+
+func TestPausedHostsDelayRecordsLessThanTheirLinksTakeToFail(t *testing.T) {
 	t.Parallel()
 	for randomSeed := range uint64(5) {
 		f := startCluster(t, randomSeed, fleetCIDR, 200)
-		paused := append(f.shuffleHosts()[:10], f.findRoot())
-		f.pauseHosts(paused...)
-		f.hosts = slices.DeleteFunc(f.hosts, func(current *host) bool { return current.loop.IsPaused() })
-		f.handleMessage = func(receiver *host, _ delivery) { assert.NotZero(t, receiver.State.Ring().Digest()) }
-		f.writeRecords(f.hosts[0], 1)
-		f.hosts[0].Broadcast(messaging.Site, causalKind, 0)
-		f.runUntil(10*gossip.LazyFloodDelay, "a causal flood passes the paused hosts", func() bool {
-			return !slices.ContainsFunc(f.hosts, func(current *host) bool { return len(current.deliveries) == 0 })
-		})
-		f.runGrants(100, time.Second)
-		f.runUntil(env.IdleTimeout+env.HeartbeatInterval, "convergence", f.isConverged)
-		assert.Zero(t, f.counters["overlay.ring_comparisons"])
+		var violation error
+		if delay := f.measureDelayBesidePausedHosts(append(f.shuffleHosts()[:10], f.findRoot())); delay > 3*time.Second {
+			violation = fmt.Errorf("the records took %v, expected at most 3s", delay)
+		}
+		knownbug.ExpectFailure(t, "N694", violation, "expected at most 3s")
 	}
 }
 
@@ -94,7 +104,12 @@ func TestLoadedFleetConvergesSoonAfterAnyHeal(t *testing.T) {
 		for _, duration := range []time.Duration{2 * time.Second, 9 * time.Second} {
 			t.Run(fmt.Sprint(name, "/", duration), func(t *testing.T) {
 				f := startCluster(t, 1, fleetCIDR, 60, 40, 20)
-				assert.LessOrEqual(t, f.measureHeal(faults[name], duration, 100), maxRecordDelay)
+				maxDelay := time.Second
+				if name == "paused_site" && duration > env.IdleTimeout {
+					// Every host of the site resumes without a link.
+					maxDelay = 1500 * time.Millisecond
+				}
+				assert.LessOrEqual(t, f.measureHeal(faults[name], duration, 100), maxDelay)
 			})
 		}
 	}
@@ -154,14 +169,15 @@ func TestFrequentCausalMessagesOnDirectLinkPullOnlyTheRecordsInFlight(t *testing
 	f.runFor(settleTime)
 	assert.Len(t, receiver.deliveries, 20)
 	assert.Zero(t, f.counters["overlay.ring_comparisons"])
-	assert.Less(t, f.counters["overlay.records_pulled"], uint64(20*500/10), "fewer than were written")
+	assert.LessOrEqual(t, f.countPulls(), uint64(20), "at most one for each message")
+	assert.Less(t, f.counters["overlay.records_pulled"], uint64(100), "a tenth of those that were written")
 }
 
-func TestTwoHostsConvergeWithinOneWaveOfHealing(t *testing.T) {
+func TestTwoHostsConvergeWithinOneSecondOfHealing(t *testing.T) {
 	t.Parallel()
 	for step := range 12 {
 		f := startCluster(t, uint64(step), smallCIDR, 1, 1)
-		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), 1100*time.Millisecond)
+		assert.LessOrEqual(t, f.measureHeal(listFaults()["site_split"], 4*time.Second+time.Duration(step)*100*time.Millisecond, 30), time.Second)
 	}
 }
 
@@ -193,8 +209,11 @@ func TestTreeEntersEachSpokeOnceAndHasItsRootInAHub(t *testing.T) {
 				entryCounts[current.peer.Site]++
 			}
 		}
-		delete(entryCounts, "a")
-		delete(entryCounts, "b")
+		assert.Equal(t, 1, entryCounts[f.findRoot().peer.Site])
+		for _, hub := range []string{"a", "b"} {
+			assert.LessOrEqual(t, entryCounts[hub], 2*topology.GatewayCount, "hub %s", hub)
+			delete(entryCounts, hub)
+		}
 		assert.Equal(t, slices.Repeat([]int{1}, 20), slices.Collect(maps.Values(entryCounts)))
 		assert.Contains(t, []string{"a", "b"}, f.findRoot().peer.Site)
 	}

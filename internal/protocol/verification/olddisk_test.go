@@ -136,6 +136,11 @@ func TestUnconfirmedHostKeepsItsAllocationsWhenAnOldDiskTakesItsAddress(t *testi
 	}
 }
 
+func TestHostAnswersARepeatedRequestAfterAnOldDiskHasTakenAnotherAddress(t *testing.T) {
+	recipient, _ := supersedeGrant(t, true, 0)
+	knownbug.ExpectFailure(t, "N44", recipient.Successor.Allocate("unrelated").Wait().Err, "no longer owns")
+}
+
 // restoreFirstSite restores site a from images that predate site b, and returns an error if one of them is confirmed.
 // Site b is cut off for cutDuration after the boot.
 func restoreFirstSite(t *testing.T, hasRemoteSeed bool, cutDuration time.Duration) error {

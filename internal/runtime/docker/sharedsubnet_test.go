@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync/atomic"
@@ -234,4 +235,20 @@ func TestOnlyTheFirstAuxiliaryAddressOfANetworkIsMarkedAsFirst(t *testing.T) {
 		require.Empty(t, requestAddress(address, endpointOptions).Err)
 		require.Equal(t, "10.32.0.8", f.host.firstAuxiliary.String())
 	}
+}
+
+func TestThirdCreationAfterAStalledOnePreventsNoReservation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, host := newConcurrentFixture(t)
+		f.createNetwork("10.32.0.0/24")
+		time.Sleep(creationIdleTimeout)
+		requestAddress := f.createNetwork("10.32.0.0/24")
+		host.listedCount.Add(1)
+		f.createNetwork("10.32.0.0/24")
+		var violation error
+		if requestAddress("10.32.0.9", endpointOptions).Err == "" && !f.host.Plan().IsReserved(9) {
+			violation = errors.New("the auxiliary address is allocated instead of reserved")
+		}
+		knownbug.ExpectFailure(t, "N149", violation, "allocated instead of reserved")
+	})
 }
