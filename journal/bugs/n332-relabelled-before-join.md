@@ -14,4 +14,6 @@
 
 **Failed attempt.** The agent stopped a waiting daemon while it could not read the label. A node whose peers became reachable during an outage of the API server then had no daemon, where without the change it joined and served. A refusal on every such node is worse than a wrong site on one that was just relabelled, so the change was dropped.
 
-**Still open.** The agent polls the label, so a join within about 23 s of the change, or while the API server is unreachable, can still use the former one. The label and the admission are in different systems, so the label can always change after its last read. Closing the second case would make every join depend on the API server. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.
+**Second fix.** The agent polls the label, so a join within about 23 s of the change still used the former one. Since the fix of [N358](n358-joiner-with-a-state-keeps-site.md), such a host leaves and joins again before its first pod.
+
+**Still open.** The node keeps the former site if it cannot read the label at its admission. It then sees the same as a node whose label has not changed, and that node must serve during an outage of the API server, as the failed attempt showed. Once it has pods, a move would take their addresses. The same holds for a cluster's only host, which cannot leave, and for a pod that restarts in the instant of the admission. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.

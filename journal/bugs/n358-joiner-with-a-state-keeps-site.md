@@ -1,4 +1,4 @@
-# N358: a relabelled joiner that has reached a member keeps its site (open)
+# N358: a relabelled joiner that has reached a member kept its site
 
 **Found by.** A model that acted as a tester, on the unchanged chart of 6a0398d2.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A host's site is fixed once it has stored its cluster, which precedes its admission.
 
-**Why it stays.** By then it has asked the former site to admit it, and cannot withdraw that request. A node whose admission is pending has the same state as one whose admission was decided while it was cut off. In the second case, a change of the site gives one node two identities, and an automatic `reset` leaves a dead member, which can be a voter. Both are worse than the bug. The chart's values now say when the label is read.
+By then it has asked the former site to admit it, and cannot withdraw that request. A pending admission looks the same as one that was decided while the node was cut off, so any change before the answer can leave a dead member.
 
 **Failed attempt.** The agent reset a node without an identity or allocations whose stored site differed from its label. The node then joined the new site. But the former site admitted the earlier request once its quorum returned, so three nodes had four members. Only a reclaim removes such a member, so the change was dropped.
 
-**Test.** The expected failure is `TestNodeThatWaitsForAQuorumFollowsItsLabel`.
+**Fix.** The agent waits for the admission, and reads the label again before it installs the network configuration. If the label differs, it runs `leave` and then `reset`, and the node joins the new site. A marker in the data directory lets a later pod complete those steps. Only a host that this agent has seen without an identity moves, so an adopted or migrated state keeps its site.
+
+**Test.** `TestNodeThatWaitsForAQuorumFollowsItsLabel`, which also counts the members. It fails without the fix.
+
+**Cost.** One read of the Node for each join, which waits up to 1 s for a hung API server. A relabelled node starts its first pod one leave and one join later. If `leave` is refused for a minute, it serves in the former site. [N332](n332-relabelled-before-join.md) has the other cases.

@@ -62,6 +62,8 @@ type agent struct {
 	firstMountTime time.Time
 	// hasDisabledConfigs means that disableOverridingConfigs has run.
 	hasDisabledConfigs bool
+	// isJoining means that a daemon has answered without an identity, and that none has served since.
+	isJoining bool
 	// refreshTime is when refreshMember next asks the API server.
 	refreshTime time.Time
 }
@@ -158,6 +160,9 @@ func (a *agent) stayDeparted(ctx context.Context) (state, error) {
 
 // resetHost is stateResetting.
 func (a *agent) resetHost(ctx context.Context) (state, error) {
-	a.LogWarning(supervisor.RunToCompletion(a.newRingletCommand(ctx, "reset")))
+	if err := supervisor.RunToCompletion(a.newRingletCommand(ctx, "reset")); err != nil {
+		a.LogWarning(err)
+		supervisor.SleepFor(ctx, restartDelay)
+	}
 	return stateHolding, nil
 }

@@ -142,7 +142,11 @@ func (a *agent) checkDaemon(ctx context.Context, running *daemon) error {
 	a.pools.ObserveStatus(status)
 	isMember := a.record.observeDaemon(status.ClusterID, a.settings.ClusterID)
 	a.settings.Site = cmp.Or(status.Site, a.settings.Site)
-	a.updateNode(running, status, isMember && supervisor.IsServing(status))
+	canServe := isMember && supervisor.IsServing(status)
+	if err := a.followLabelAfterAdmission(ctx, status, canServe); err != nil {
+		return err
+	}
+	a.updateNode(running, status, canServe)
 	if isMember {
 		a.LogWarning(a.applyRemovalTaint(ctx, status))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"ringlet/internal/api"
 	"ringlet/internal/api/client"
+	"ringlet/internal/runtime/kubernetes/nodefs"
 	"ringlet/internal/runtime/kubernetes/supervisor"
 	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
@@ -122,11 +123,18 @@ func TestNodeThatWaitsForAQuorumFollowsItsLabel(t *testing.T) {
 	})
 	waiting.stop()
 	fake.relabelNode("b", false)
-	var violation error
-	if site := node.readFirstSite(node.startPod(podSpec{})); site != "b" {
-		violation = fmt.Errorf("the node waits to join site %q, but its label is b", site)
-	}
-	knownbug.ExpectFailure(t, "N358", violation, `waits to join site "a"`)
+	commandDirectory := t.TempDir()
+	relabelled := node.startPod(podSpec{configure: func(values *options) { values.commandDirectory = commandDirectory }})
+	require.Equal(t, "a", node.readFirstSite(relabelled))
+	// The agent installs the command once it has seen a status.
+	require.Eventually(t, func() bool { return nodefs.HasMarker(commandDirectory + "/ringlet") }, time.Minute, 20*time.Millisecond)
+	fake.editObjects(func() { fake.podStates = []string{"Ready", "Ready", "Running"} })
+	nodes[1].startPod(podSpec{})
+	status, err := relabelled.waitUntilReady(t).getStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "b", status.Site)
+	pods[0].waitForStatus(t, func(t *assert.CollectT, status api.Status) { assert.Equal(t, 3, status.MemberCount) })
+	require.NoFileExists(t, relabelled.options.getSiteChangePath())
 }
 
 // A corrupt state stands for one from another machine, since the daemon sets both aside.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"ringlet/internal/api"
+	"ringlet/internal/runtime/kubernetes/nodefs"
 )
 
 // state is what the agent is doing. docs/internals/kubernetes.md has a diagram.
@@ -56,7 +57,7 @@ var stateRules = map[state]stateRule{
 	stateRemounting: {run: (*agent).renewMounts, successors: []state{stateHolding, stateAcquiringLock, stateYielded}},
 	stateHolding: {
 		run: (*agent).selectHolderState, needsLock: true,
-		successors: []state{stateYielded, stateDeparted, stateAwaitingDisk, stateRunning},
+		successors: []state{stateYielded, stateResetting, stateDeparted, stateAwaitingDisk, stateRunning},
 	},
 	stateAwaitingDisk: {run: (*agent).waitForDisk, needsLock: true, successors: []state{stateHolding}},
 	stateDeparted:     {run: (*agent).stayDeparted, needsLock: true, successors: []state{stateHolding}},
@@ -82,6 +83,8 @@ func (a *agent) runStates(ctx context.Context) error {
 		if !stateRules[next].permitsFallback {
 			a.stopFallback()
 		}
+		// Without the lock, another program may replace the state.
+		a.isJoining = a.isJoining && stateRules[next].needsLock
 		isPermitted := slices.Contains(stateRules[current].successors, next) || slices.Contains(outdatedStates, next)
 		if !isPermitted || (stateRules[next].needsLock && !a.lock.IsHeld()) {
 			panic(fmt.Sprintf("invalid transition from %q to %q; the lock is held: %t", current, next, a.lock.IsHeld()))
@@ -107,6 +110,8 @@ func (a *agent) selectHolderState(context.Context) (state, error) {
 		return outdated, nil
 	case a.lock.IsRequested():
 		return stateYielded, nil
+	case a.hasLeft() && nodefs.HasMarker(a.options.getSiteChangePath()):
+		return stateResetting, nil
 	case a.hasLeft():
 		return stateDeparted, nil
 	case a.mounts.CheckDataDisk(a.options.getDataDiskPath()) != nil:

@@ -23,7 +23,7 @@ pools: []
 # The blocks that `ringlet block add` has added. Helm refuses a pool outside cidr and these. This value adds no block.
 addedCIDRs: []
 
-# A node's site is the value of its label siteLabel when it first reaches the cluster, or "default".
+# A node's site is the value of its label siteLabel when the cluster admits it, or "default".
 # site, if set, applies to every node.
 siteLabel: topology.kubernetes.io/zone
 site: ""
