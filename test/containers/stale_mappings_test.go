@@ -113,8 +113,14 @@ func TestAddressStaysOnItsHostWhileIPTablesFails(t *testing.T) {
 				require.NotZero(t, local.callPlugin(mapped).Code)
 				require.NotZero(t, peer.callPlugin(mapped).Code)
 				local.waitForNotice("1" + staleMappingsNotice)
-				require.Contains(t, local.callPlugin(mapped).Msg, "published ports")
-				require.Contains(t, peer.callPlugin(mapped).Msg, "published ports")
+				for _, requester := range []*host{local, peer} {
+					// A request whose scan waits for a kernel lock is refused with that cause instead.
+					waitUntil(t, "the refusal names the published ports", func() bool {
+						result := requester.callPlugin(mapped)
+						require.NotZero(t, result.Code)
+						return strings.Contains(result.Msg, "published ports")
+					})
+				}
 				require.Contains(t, local.failRinglet("leave"), "published ports")
 
 				require.NoError(t, os.Remove(legacyRestorePath))
