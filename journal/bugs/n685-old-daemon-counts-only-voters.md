@@ -13,6 +13,6 @@
 - Moving the votes once every member of the site is upgraded. Any host may be rolled back until the raise, and has the old verifier and the few voters at that instant.
 - Upgraded hosts that refuse to be witnesses of an old daemon. The outdated host may run the old daemon too.
 
-**Tests.** `TestDrainsBelowVersion6LeaveNoMajorityOfVotersToTwoOfSevenHosts` and `TestDrainWaitsForARoundThatTheHostHasAnsweredBeforeTheRaise`. The tester's script passes once it accepts a failed `drain`, and then still fails on the build before the fix.
+**Tests.** `TestDrainsBelowVersion6LeaveNoMajorityOfVotersToTwoOfSevenHosts` and `TestDrainWaitsForARoundThatTheHostHasAnsweredBeforeTheRaise`, the mutation `drain-moves-votes-beside-old-daemons`, and the model's rule `keep_votes_until_raise`. The tester's script passes once it accepts a failed `drain`, and then still fails on the build before the fix.
 
 **Cost.** [N531](n531-drained-hosts-keep-their-votes.md) remains until the version is raised, as in 6a547762.

@@ -76,6 +76,8 @@ var restoreMutations = []Mutation{
 		Edit{"protocol/verification/quorum.go", "return 2*reachedCount > totalCount", "return reachedCount > 0"}),
 	removeTestedRule("drained-hosts-are-no-witnesses", selectVerificationTest("TestVotersThatDrainsHaveLeft"),
 		Edit{"core/epoch/drained.go", " && e.ListNominalVoters().IsMajority(nodes)", ""}),
+	removeTestedRule("drain-moves-votes-beside-old-daemons", Test{"internal/protocol/membership", "TestDrainsBelowVersion6"},
+		Edit{"protocol/membership/drain.go", " && m.replica.Supports(replica.FeatureDrainedVotes)", ""}),
 	removeTestedRule("borrowed-voters-stand-for-another-site", selectVerificationTest("TestBorrowedVotersOfADepot"),
 		Edit{"protocol/verification/quorum.go", "selectMembers(newest, reached)", "reached"}),
 	removeTestedRule("fast-boot-defers-nothing", selectVerificationTest("BesideIdleWitnesses"),
