@@ -57,6 +57,11 @@ func (c *connection) closeSocket() {
 func (c *connection) sendRequest(request history.Record) bool {
 	c.request, c.isBusy, c.waitTime = request, true, 0
 	c.request.Lag = c.sender.host.driver.clock.getElapsed() - request.At
+	return c.writeRequest()
+}
+
+func (c *connection) writeRequest() bool {
+	request := &c.request
 	switch {
 	case request.Op == trace.Release:
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)
@@ -102,7 +107,10 @@ func (c *connection) receiveReply(decoder *localapi.Decoder) {
 		c.sender.completeRequest(c, localapi.Reply{Outcome: localapi.ConnectionLost})
 	default:
 		c.buffer = c.buffer[:len(c.buffer)+byteCount]
-		if reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op != trace.Release); isComplete {
+		reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op != trace.Release)
+		// The record of a repeated request has the time of all attempts, and the last reply.
+		isRepeated := reply.IsGrantPending && c.waitTime < localapi.GrantRepeatTimeout && c.writeRequest()
+		if isComplete && !isRepeated {
 			c.sender.completeRequest(c, reply)
 		}
 	}
