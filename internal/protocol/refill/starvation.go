@@ -12,27 +12,6 @@ import (
 // heartbeatInterval separates two measurements of the event loop's lateness while requests wait.
 const heartbeatInterval = 50 * time.Millisecond
 
-// Stalls sums the delays of an event loop. Count omits those of up to maxTimerDelay.
-type Stalls struct {
-	Duration time.Duration
-	Count    int
-}
-
-// NewStall returns the Stalls of one delay.
-func NewStall(delay time.Duration) Stalls { return Stalls{}.addDelay(delay) }
-
-// Subtract returns the part of s that other lacks.
-func (s Stalls) Subtract(other Stalls) Stalls {
-	return Stalls{s.Duration - other.Duration, s.Count - other.Count}
-}
-
-func (s Stalls) addDelay(delay time.Duration) Stalls {
-	if s.Duration += max(0, delay); delay > maxTimerDelay {
-		s.Count++
-	}
-	return s
-}
-
 // Starvation tells a request whose deadline has passed whether that shows anything about the donors.
 // It does not if the host has been waiting for a processor, and has no other sign that it lacks one.
 // The exported methods are safe for concurrent use, because they are needed when the event loop is late.
@@ -41,10 +20,9 @@ type Starvation struct {
 	task *env.Task
 
 	mutex sync.Mutex
-	// stalls is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
-	stalls Stalls
-	dueAt  time.Duration
-	// idleLostTime is the Duration of stalls when no request last waited.
+	// lostTime is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
+	lostTime, dueAt time.Duration
+	// idleLostTime is lostTime when no request last waited.
 	idleLostTime time.Duration
 	// mayHaveDonor is indexed by pool.
 	mayHaveDonor map[string]bool
@@ -54,11 +32,11 @@ func (r *Refill) newStarvation() *Starvation {
 	return &Starvation{loop: r.host, task: env.NewTask(r.host, r.runHeartbeat), dueAt: env.DistantFuture, mayHaveDonor: map[string]bool{}}
 }
 
-// MeasureStalls returns a running total of the event loop's delays while requests waited.
-func (s *Starvation) MeasureStalls() Stalls {
+// MeasureLostTime returns a running total of the time for which the event loop was late while requests waited.
+func (s *Starvation) MeasureLostTime() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.stalls.addDelay(s.loop.Now() - s.dueAt)
+	return s.lostTime + max(0, s.loop.Now()-s.dueAt)
 }
 
 // MayHaveDonor reports whether, when the event loop last checked, nothing showed that the host lacks a donor of pool.
@@ -71,19 +49,23 @@ func (s *Starvation) MayHaveDonor(pool string) bool {
 // runHeartbeat repeats for as long as a request waits.
 func (r *Refill) runHeartbeat() {
 	s, now := r.Timeouts.Starvation, r.host.Now()
-	recentLostTime := s.MeasureStalls().Duration - s.idleLostTime
+	recentLostTime := s.MeasureLostTime() - s.idleLostTime
 	mayHaveDonor := make(map[string]bool, len(r.markets))
 	for _, current := range r.markets {
-		mayHaveDonor[current.host.Pool] = !current.lacksDonor(recentLostTime)
+		pool := current.host.Pool
+		if mayHaveDonor[pool] = !current.lacksDonor(recentLostTime); !mayHaveDonor[pool] && s.MayHaveDonor(pool) && current.waiters.countWaiters() > 0 {
+			current.waiters.nextTimeoutAt = now
+			current.scheduleUpdate()
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stalls, s.dueAt, s.mayHaveDonor = s.stalls.addDelay(now-s.dueAt), env.DistantFuture, mayHaveDonor
+	s.lostTime, s.dueAt, s.mayHaveDonor = s.lostTime+max(0, now-s.dueAt), env.DistantFuture, mayHaveDonor
 	if r.HasWaitingRequests() {
 		s.dueAt = now + heartbeatInterval
 		s.task.Reschedule(heartbeatInterval)
 	} else {
-		s.idleLostTime = s.stalls.Duration
+		s.idleLostTime = s.lostTime
 	}
 }
 

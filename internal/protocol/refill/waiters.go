@@ -38,6 +38,8 @@ type Request struct {
 	// RefusalDueAt, if not 0, precedes Deadline, because the request has waited unread during a pause.
 	// It ends only a request for which no address is known to exist.
 	RefusalDueAt time.Duration
+	// StarvedDeadline, if not 0, replaces Deadline for as long as Starvation.MayHaveDonor.
+	StarvedDeadline time.Duration
 	// Guard, if not nil, runs each attempt to assign an address, or returns why the request needs none any more.
 	Guard func(assign Assignment) (allocator.Allocation, error)
 	// Done is called exactly once, on the loop. The error wraps one of package
@@ -65,7 +67,7 @@ type Waiter struct {
 
 // Timeouts decides when a Waiter is refused, and why.
 type Timeouts struct {
-	// Starvation says whether a timeout shows anything about the donors.
+	// Starvation lets a request outlast its timeout.
 	Starvation *Starvation
 
 	host *transfer.Host
@@ -219,6 +221,9 @@ func (q *waiterQueue) refuseOverdue(hasNoSource bool) time.Duration {
 		timeoutAt := q.timeouts.ComputeTimeout(queued)
 		if queued.RefusalDueAt > 0 && q.exhaustedAt >= queued.EnqueuedAt {
 			timeoutAt = min(timeoutAt, q.timeouts.computeEarlyTimeout(queued))
+		}
+		if queued.StarvedDeadline > 0 && q.timeouts.Starvation.MayHaveDonor(queued.Pool) {
+			timeoutAt = queued.StarvedDeadline - DeadlineMargin
 		}
 		if timeoutAt <= now {
 			overdue = append(overdue, queued)

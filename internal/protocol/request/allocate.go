@@ -127,6 +127,9 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	c.beginStarvedWait()
 	c.hasWaited = true
 	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
+	if c.refusalDueAt == 0 && c.mayOutlastDeadline() {
+		queued.StarvedDeadline = c.computeStarvedDeadline()
+	}
 	if p.driver.Now() < c.refusalDueAt && c.refusalDueAt < queued.Deadline {
 		queued.RefusalDueAt = c.refusalDueAt
 	}
@@ -141,7 +144,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 		}
 		return c.runUnlessAbandoned(assign)
 	}
-	p.driver.Await(queued.Deadline, func(finish func()) {
+	p.driver.Await(max(queued.Deadline, queued.StarvedDeadline), func(finish func()) {
 		// The queued request counts separately, because it can outlive the call.
 		p.rollback.beginRequest(c.ID)
 		isEnqueued.Store(true)

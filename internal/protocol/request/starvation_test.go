@@ -22,8 +22,8 @@ func (queuedCaller) IsDisconnected() bool { return false }
 
 func (queuedCaller) GetQueueTime() time.Duration { return time.Millisecond }
 
-// startWithLostOrders starts a request that needs a grant, and drops all orders.
-func startWithLostOrders(t *testing.T, caller request.Caller) (f *fixture, outcome *reply) {
+// startOnStarvedHost starts a request that needs a grant, and stalls the event loop beyond its deadline.
+func startOnStarvedHost(t *testing.T, caller request.Caller) (f *fixture, outcome *reply) {
 	f = newFixture(t)
 	host := f.hosts[0]
 	f.cluster.RunFor(refilltest.SettleTime)
@@ -34,33 +34,30 @@ func startWithLostOrders(t *testing.T, caller request.Caller) (f *fixture, outco
 	}
 	host.AllocateMany(refilltest.CountFree(host))
 	host.RunOnLoop("request", func() { outcome = f.startAllocation(request.Allocation{ID: "web", Caller: caller}) })
+	host.Stall(request.Timeout)
+	f.cluster.InterceptMessage = nil
 	return f, outcome
 }
 
-func TestStarvedHostAsksEachCallerToRepeatItsRequest(t *testing.T) {
-	for _, caller := range []request.Caller{queuedCaller{}, nil} {
-		f, outcome := startWithLostOrders(t, caller)
-		f.hosts[0].Stall(request.Timeout)
-		f.cluster.RunFor(request.Timeout + time.Millisecond)
-		failure := api.ConvertError(view.ConvertRequestError(outcome.Err))
-		require.Equal(t, api.NotReady, failure.Code)
-		require.Equal(t, advice.CauseGrantPending, failure.Cause)
-	}
+func TestStarvedHostAsksACallerWithASendTimeToRepeatItsRequest(t *testing.T) {
+	f, outcome := startOnStarvedHost(t, queuedCaller{})
+	f.cluster.RunFor(request.Timeout + time.Millisecond)
+	failure := api.ConvertError(view.ConvertRequestError(outcome.Err))
+	require.Equal(t, api.NotReady, failure.Code)
+	require.Equal(t, advice.CauseGrantPending, failure.Cause)
 }
 
-func TestStarvedRequestKeepsTimeForItsSync(t *testing.T) {
-	f, outcome := startWithLostOrders(t, nil)
-	f.hosts[0].Stall(1200 * time.Millisecond)
-	f.cluster.InterceptMessage = nil
-	require.True(t, f.cluster.RunUntil(request.Timeout, func() bool { return len(f.syncs) > 0 || outcome.IsDone }))
+func TestRequestThatOutlastsItsDeadlineKeepsTimeForItsSync(t *testing.T) {
+	f, outcome := startOnStarvedHost(t, nil)
+	require.True(t, f.cluster.RunUntil(8*time.Second, func() bool { return len(f.syncs) > 0 || outcome.IsDone }))
 	require.NoError(t, outcome.Err)
-	require.GreaterOrEqual(t, f.syncs[0].deadline-f.Now(), request.Timeout/2)
+	require.Greater(t, f.syncs[0].deadline-f.Now(), request.Timeout/4)
 	f.endAllSyncs()
 	require.Equal(t, newSuccess("web"), outcome)
 }
 
 // The event loop skips a request whose deadline has passed, so it may never learn that any waits.
-func TestRequestThatTheEventLoopHasNotSeenIsRepeated(t *testing.T) {
+func TestRequestThatTheEventLoopHasNotSeenOutlastsItsDeadline(t *testing.T) {
 	f := newFixture(t)
 	host := f.hosts[0]
 	f.cluster.InterceptMessage = func(*simulator.Message) {}
@@ -69,5 +66,7 @@ func TestRequestThatTheEventLoopHasNotSeenIsRepeated(t *testing.T) {
 	outcome := f.startAllocation(request.Allocation{ID: "web"})
 	f.cluster.RunFor(f.waits[0].deadline - f.Now())
 	f.waits[0].done(request.ErrLoopTimeout)
-	require.ErrorIs(t, outcome.Err, request.ErrGrantPending)
+	require.False(t, outcome.IsDone, "the request ended with %v", outcome.Err)
+	f.waits[1].done(request.ErrLoopTimeout)
+	require.ErrorIs(t, outcome.Err, request.ErrLoopTimeout)
 }

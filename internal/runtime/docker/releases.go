@@ -123,24 +123,13 @@ func (d *Driver) allocateAfterRelease(allocation request.Allocation, poolID stri
 	if isSameNetwork && d.host.IsKnownEngine(allocation.Caller) && d.host.LacksEndpoint(allocation.Offset, false) {
 		_ = d.releaseHolder(allocation.Offset, deferred.id) // The claim reports a failure.
 	}
-	result, err := d.allocateWithRepeats(allocation)
+	result, err := d.host.Allocate(allocation)
 	if !allocation.IsClaim || deferred.finished == nil || !errors.Is(err, allocator.ErrAddressInUse) {
 		return result, err
 	}
 	<-deferred.finished
 	allocation.Caller = UntimedCaller{allocation.Caller}
 	return d.host.Allocate(allocation)
-}
-
-// allocateWithRepeats repeats allocation after request.ErrGrantPending, because Docker never repeats a start.
-func (d *Driver) allocateWithRepeats(allocation request.Allocation) (request.Result, error) {
-	deadline := time.Now().Add(request.GrantRepeatTimeout)
-	result, err := d.host.Allocate(allocation)
-	allocation.Caller = UntimedCaller{allocation.Caller}
-	for errors.Is(err, request.ErrGrantPending) && time.Now().Before(deadline) {
-		result, err = d.host.Allocate(allocation)
-	}
-	return result, err
 }
 
 // UntimedCaller is no request.TimedCaller, whose deadline a wait in the driver would have used up.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/protocol/request"
 )
 
 func TestReleaseIsAmbiguousUnlessOnlyTheHolderCanHaveSentIt(t *testing.T) {
@@ -35,29 +34,5 @@ func TestEachHolderHasOneDeferredReleaseAndShutdownAwaitsTheNewest(t *testing.T)
 		require.Equal(t, "second", <-released)
 		synctest.Wait()
 		require.Empty(t, driver.releases.deferred)
-	})
-}
-
-// starvedHost answers pendingCount requests with request.ErrGrantPending, each after 1.5 s.
-type starvedHost struct {
-	Host
-	pendingCount int
-}
-
-func (h *starvedHost) Allocate(request.Allocation) (request.Result, error) {
-	time.Sleep(1500 * time.Millisecond)
-	if h.pendingCount--; h.pendingCount >= 0 {
-		return request.Result{}, request.ErrGrantPending
-	}
-	return request.Result{}, nil
-}
-
-func TestStartIsRepeatedForALimitedTimeWhileItsGrantIsPending(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for pendingCount, expected := range map[int]error{5: nil, 6: request.ErrGrantPending} {
-			driver := Driver{host: &starvedHost{pendingCount: pendingCount}}
-			_, err := driver.allocateAfterRelease(request.Allocation{ID: "web", Caller: caller{}}, "")
-			require.Equal(t, expected, err)
-		}
 	})
 }

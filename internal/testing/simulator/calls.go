@@ -29,8 +29,6 @@ type Call[Result any] struct {
 	Err    error
 	// Latency is the virtual time from the request to the reply.
 	Latency time.Duration
-	// MaxAttemptLatency is the longest time to one reply of an allocation, which is repeated after request.ErrGrantPending.
-	MaxAttemptLatency time.Duration
 	// HandleReply, if set before the simulation next runs, is called on completion.
 	HandleReply func()
 
@@ -164,7 +162,7 @@ func (h *Host) endRequest(id string, requestNumber int) bool {
 	return isNewest
 }
 
-// requestAddress checks the promised time limit for all repetitions together, unless the process is paused meanwhile.
+// requestAddress checks the promised time limit, unless the process is paused meanwhile.
 func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset] {
 	id := allocation.ID
 	delete(h.released, id)
@@ -177,7 +175,7 @@ func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset]
 			}
 		})
 		checkPool := h.beginPoolCheck(allocation)
-		h.allocateWithRepeats(allocation, call, call.startedAt, func(result request.Result, err error) {
+		h.requests.Allocate(allocation, func(result request.Result, err error) {
 			timeout.Stop()
 			if err == nil {
 				checkPool(result)
@@ -187,20 +185,6 @@ func (h *Host) requestAddress(allocation request.Allocation) *Call[block.Offset]
 			}
 			call.sendReply(result.Offset, err)
 		})
-	})
-}
-
-// allocateWithRepeats repeats allocation after request.ErrGrantPending, as Ringlet's clients do.
-func (h *Host) allocateWithRepeats(allocation request.Allocation, call *Call[block.Offset], sentAt time.Duration, done func(request.Result, error)) {
-	requestNumber := h.lastRequests[allocation.ID]
-	h.requests.Allocate(allocation, func(result request.Result, err error) {
-		now := h.cluster.Now()
-		call.MaxAttemptLatency = max(call.MaxAttemptLatency, now-sentAt)
-		if errors.Is(err, request.ErrGrantPending) && now-call.startedAt < request.GrantRepeatTimeout && h.lastRequests[allocation.ID] == requestNumber {
-			h.loop.Post(func() { h.allocateWithRepeats(allocation, call, now, done) })
-		} else {
-			done(result, err)
-		}
 	})
 }
 

@@ -50,14 +50,6 @@ func (c *Connection) Release(id string) Reply {
 }
 
 func (c *Connection) sendRequest(request []byte, decode func(*fasthttp.Response) Reply) Reply {
-	for deadline := time.Now().Add(GrantRepeatTimeout); ; {
-		if reply := c.sendOnce(request, decode); !reply.IsGrantPending || time.Now().After(deadline) {
-			return reply
-		}
-	}
-}
-
-func (c *Connection) sendOnce(request []byte, decode func(*fasthttp.Response) Reply) Reply {
 	c.request = request
 	err := c.Open()
 	if err != nil {

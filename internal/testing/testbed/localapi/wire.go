@@ -9,16 +9,12 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
-	"time"
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fastjson"
 )
 
 const allocationsPath = "/v1/allocations/"
-
-// GrantRepeatTimeout is how long a client repeats a request whose reply has IsGrantPending, as the API reference advises.
-const GrantRepeatTimeout = 8 * time.Second
 
 var parsers fastjson.ParserPool
 
@@ -55,8 +51,6 @@ type Reply struct {
 	// Waited is set if the daemon had to wait for a peer.
 	Waited  bool   `json:"waited,omitempty"`
 	Message string `json:"message,omitempty"`
-	// IsGrantPending means that the daemon asks for a repetition of the request.
-	IsGrantPending bool `json:"grant_pending,omitempty"`
 	// Timing is zero unless the request passed through RequestTiming, and the daemon supports that.
 	Timing Timing `json:"timing_us,omitzero"`
 }
@@ -167,7 +161,7 @@ func decodeOutcome(response *fasthttp.Response, expectedStatus int) Reply {
 	if code == "" || message == "" {
 		return describeMalformedReply(response)
 	}
-	return Reply{Outcome: Outcome(code), Message: message, IsGrantPending: fastjson.GetString(response.Body(), "cause") == "grant_pending"}
+	return Reply{Outcome: Outcome(code), Message: message}
 }
 
 func describeMalformedReply(response *fasthttp.Response) Reply {

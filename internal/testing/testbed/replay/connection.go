@@ -57,11 +57,6 @@ func (c *connection) closeSocket() {
 func (c *connection) sendRequest(request history.Record) bool {
 	c.request, c.isBusy, c.waitTime = request, true, 0
 	c.request.Lag = c.sender.host.driver.clock.getElapsed() - request.At
-	return c.writeRequest()
-}
-
-func (c *connection) writeRequest() bool {
-	request := &c.request
 	switch {
 	case request.Op == trace.Release:
 		c.buffer = localapi.AppendRelease(c.buffer[:0], request.Container)
@@ -107,10 +102,7 @@ func (c *connection) receiveReply(decoder *localapi.Decoder) {
 		c.sender.completeRequest(c, localapi.Reply{Outcome: localapi.ConnectionLost})
 	default:
 		c.buffer = c.buffer[:len(c.buffer)+byteCount]
-		reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op != trace.Release)
-		// The record of a repeated request has the time of all attempts, and the last reply.
-		isRepeated := reply.IsGrantPending && c.waitTime < localapi.GrantRepeatTimeout && c.writeRequest()
-		if isComplete && !isRepeated {
+		if reply, isComplete := decoder.DecodeReply(c.buffer, c.request.Op != trace.Release); isComplete {
 			c.sender.completeRequest(c, reply)
 		}
 	}
