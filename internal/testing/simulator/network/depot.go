@@ -65,9 +65,21 @@ func (s *socket) discardQueuedPackets() {
 	}
 }
 
-// findDepotQueue returns the depot's link and the queue that the socket's packets cross, or nil.
+// measureQueueDelay returns how long a packet would wait for the link of a depot.
+func (n *Network) measureQueueDelay(from, to *Machine) time.Duration {
+	if link, queueEnd := n.findDepotQueue(from, to); link != nil {
+		return max(0, *queueEnd-n.scheduler.Now())
+	}
+	return 0
+}
+
 func (s *socket) findDepotQueue() (link *depot, queueEnd *time.Duration) {
-	depots, from, to := s.transport.network.depots, s.transport.machine.siteIndex, s.peer.transport.machine.siteIndex
+	return s.transport.network.findDepotQueue(s.transport.machine, s.peer.transport.machine)
+}
+
+// findDepotQueue returns the depot's link and the queue that the packets of sender to receiver cross, or nil.
+func (n *Network) findDepotQueue(sender, receiver *Machine) (link *depot, queueEnd *time.Duration) {
+	depots, from, to := n.depots, sender.siteIndex, receiver.siteIndex
 	switch {
 	case from != to && depots[from] != nil:
 		return depots[from], &depots[from].sentUntil

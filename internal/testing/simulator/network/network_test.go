@@ -44,17 +44,18 @@ func (f *fixture) runFor(duration time.Duration) {
 	}
 }
 
+func (f *fixture) startProcess(t *testing.T, endpoint, site string) *process {
+	p := &process{machine: f.AddMachine(endpoint, site), loop: clock.NewLoop(&f.Scheduler, 1, func() {}), disk: &disk.Disk{SyncLatency: time.Second}}
+	require.NoError(t, p.disk.Open(disk.Process{Loop: p.loop}, nil))
+	p.Transport = f.Listen(p.machine, p.loop, p.disk)
+	p.Handler = p
+	return p
+}
+
 func newConnectedPair(t *testing.T) *fixture {
 	f := &fixture{}
 	f.Network = network.New(&f.Scheduler, rand.New(rand.NewPCG(1, 1)), time.Millisecond, time.Millisecond)
-	startProcess := func(endpoint string) *process {
-		p := &process{machine: f.AddMachine(endpoint, "a"), loop: clock.NewLoop(&f.Scheduler, 1, func() {}), disk: &disk.Disk{SyncLatency: time.Second}}
-		require.NoError(t, p.disk.Open(disk.Process{Loop: p.loop}, nil))
-		p.Transport = f.Listen(p.machine, p.loop, p.disk)
-		p.Handler = p
-		return p
-	}
-	f.client, f.server = startProcess("client"), startProcess("server")
+	f.client, f.server = f.startProcess(t, "client", "a"), f.startProcess(t, "server", "a")
 	link := f.client.Dial("server", env.DialTimeout)
 	f.runFor(time.Second)
 	require.Equal(t, link, f.client.link)
@@ -140,4 +141,20 @@ func TestCrashResetsLinksButPowerLossIsSilent(t *testing.T) {
 		f.runFor(env.DialTimeout)
 		require.ErrorIs(t, f.client.cause, expectedCauses[1])
 	}
+}
+
+// Each first flight of TLS occupies the link for 27 ms.
+func TestDialTimesOutBehindTheQueueOfADepot(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	f := newConnectedPair(t)
+	f.AddDepot("depot", 512)
+	dialer := f.startProcess(t, "dialer", "depot")
+	for range 100 {
+		dialer.Dial("server", timeout)
+	}
+	f.runFor(2 * timeout)
+	require.ErrorIs(t, dialer.cause, network.ErrTimeout)
+	link := dialer.Dial("server", timeout)
+	f.runFor(3 * timeout)
+	require.Equal(t, link, dialer.link)
 }

@@ -86,7 +86,8 @@ func (t *Transport) connectSocket(local *socket, target *Machine, timeout time.D
 	}
 	roundTrip := t.network.drawDelay(t.machine, target) + t.network.drawDelay(target, t.machine)
 	switch {
-	case roundTrip > timeout:
+	case roundTrip+t.network.measureQueueDelay(t.machine, target)+t.network.measureQueueDelay(target, t.machine) > timeout:
+		// TCP's handshake crosses the queues of a depot's link too, and TLS sends nothing before its end.
 		local.failWithin(timeout, ErrTimeout)
 	case target.transport == nil:
 		local.failWithin(roundTrip, ErrRefused)
