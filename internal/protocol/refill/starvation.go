@@ -9,8 +9,26 @@ import (
 	"ringlet/internal/core/env"
 )
 
-// heartbeatInterval separates two measurements of the event loop's lateness while requests wait.
-const heartbeatInterval = 50 * time.Millisecond
+const (
+	// heartbeatInterval separates two measurements of the event loop's lateness while requests wait.
+	heartbeatInterval = 50 * time.Millisecond
+	// maxCappedDelay is the most that one delay adds to Stalls.CappedDuration.
+	maxCappedDelay = 100 * time.Millisecond
+)
+
+// Stalls sums the delays of an event loop. CappedDuration grows only with repeated ones.
+type Stalls struct{ Duration, CappedDuration time.Duration }
+
+// AddDelay returns s with one more delay, if that is positive.
+func (s Stalls) AddDelay(delay time.Duration) Stalls {
+	delay = max(0, delay)
+	return Stalls{s.Duration + delay, s.CappedDuration + min(delay, maxCappedDelay)}
+}
+
+// Subtract returns the part of s that other lacks.
+func (s Stalls) Subtract(other Stalls) Stalls {
+	return Stalls{s.Duration - other.Duration, s.CappedDuration - other.CappedDuration}
+}
 
 // Starvation tells a request whose deadline has passed whether that shows anything about the donors.
 // It does not if the host has been waiting for a processor, and has no other sign that it lacks one.
@@ -20,9 +38,10 @@ type Starvation struct {
 	task *env.Task
 
 	mutex sync.Mutex
-	// lostTime is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
-	lostTime, dueAt time.Duration
-	// idleLostTime is lostTime when no request last waited.
+	// stalls is the total lateness of the heartbeats before the one that is due at dueAt, which may be env.DistantFuture.
+	stalls Stalls
+	dueAt  time.Duration
+	// idleLostTime is the Duration of stalls when no request last waited.
 	idleLostTime time.Duration
 	// mayHaveDonor is indexed by pool.
 	mayHaveDonor map[string]bool
@@ -32,11 +51,11 @@ func (r *Refill) newStarvation() *Starvation {
 	return &Starvation{loop: r.host, task: env.NewTask(r.host, r.runHeartbeat), dueAt: env.DistantFuture, mayHaveDonor: map[string]bool{}}
 }
 
-// MeasureLostTime returns a running total of the time for which the event loop was late while requests waited.
-func (s *Starvation) MeasureLostTime() time.Duration {
+// MeasureStalls returns a running total of the event loop's delays while requests waited.
+func (s *Starvation) MeasureStalls() Stalls {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.lostTime + max(0, s.loop.Now()-s.dueAt)
+	return s.stalls.AddDelay(s.loop.Now() - s.dueAt)
 }
 
 // MayHaveDonor reports whether, when the event loop last checked, nothing showed that the host lacks a donor of pool.
@@ -49,7 +68,7 @@ func (s *Starvation) MayHaveDonor(pool string) bool {
 // runHeartbeat repeats for as long as a request waits.
 func (r *Refill) runHeartbeat() {
 	s, now := r.Timeouts.Starvation, r.host.Now()
-	recentLostTime := s.MeasureLostTime() - s.idleLostTime
+	recentLostTime := s.MeasureStalls().Duration - s.idleLostTime
 	mayHaveDonor := make(map[string]bool, len(r.markets))
 	for _, current := range r.markets {
 		pool := current.host.Pool
@@ -60,12 +79,12 @@ func (r *Refill) runHeartbeat() {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lostTime, s.dueAt, s.mayHaveDonor = s.lostTime+max(0, now-s.dueAt), env.DistantFuture, mayHaveDonor
+	s.stalls, s.dueAt, s.mayHaveDonor = s.stalls.AddDelay(now-s.dueAt), env.DistantFuture, mayHaveDonor
 	if r.HasWaitingRequests() {
 		s.dueAt = now + heartbeatInterval
 		s.task.Reschedule(heartbeatInterval)
 	} else {
-		s.idleLostTime = s.lostTime
+		s.idleLostTime = s.stalls.Duration
 	}
 }
 

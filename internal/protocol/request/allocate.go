@@ -128,7 +128,7 @@ func (c *allocationCall) awaitSpace(localErr error) {
 	c.hasWaited = true
 	queued := refill.Request{Request: c.buildRequest(), MayReplace: c.Replacer != nil, Deadline: c.arrival + waitTimeout}
 	if c.refusalDueAt == 0 && c.mayOutlastDeadline() {
-		queued.StarvedDeadline = c.computeStarvedDeadline()
+		queued.StarvedDeadline = c.arrival + maxStarvedWait
 	}
 	if p.driver.Now() < c.refusalDueAt && c.refusalDueAt < queued.Deadline {
 		queued.RefusalDueAt = c.refusalDueAt

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// minLostTime is the time that a request must have lost to a late event loop, for its host to count as starved.
-	minLostTime = 200 * time.Millisecond
-	// shortStarvedWait still lets a refusal leave within 2 s. A request waits for maxStarvedWait only after it has lost longLostTime.
-	shortStarvedWait, maxStarvedWait = 1950 * time.Millisecond, 8 * time.Second
-	longLostTime                     = 500 * time.Millisecond
+	// A request is starved once it has lost minLostTime to a late event loop, or minRepeatedLostTime to repeated delays.
+	// One shorter stall leaves it most of its time, and must not delay its refusal beyond 2 s.
+	minLostTime, minRepeatedLostTime = 500 * time.Millisecond, 200 * time.Millisecond
+	// maxStarvedWait is the time from a starved request's arrival to the end of its wait.
+	maxStarvedWait = 8 * time.Second
 )
 
 // ErrGrantPending asks a caller that has stated its send time, and so may be about to give up, to repeat its request.
@@ -24,9 +24,9 @@ var ErrGrantPending = fmt.Errorf("%w: %w", allocator.ErrNotReady,
 
 // starvedWait measures the time that a call loses to a late event loop, from its first wait for space.
 type starvedWait struct {
-	// lostTimeOrigin is refill.Starvation.MeasureLostTime at the start of that wait, less the time that was lost before.
-	lostTimeOrigin time.Duration
-	hasBegun       bool
+	// origin is refill.Starvation.MeasureStalls at the start of that wait, less the time that was lost before.
+	origin   refill.Stalls
+	hasBegun bool
 	// wasSkipped means that the event loop did not reach the request before its deadline, and so measured nothing.
 	wasSkipped bool
 }
@@ -37,23 +37,18 @@ func (c *allocationCall) beginStarvedWait() {
 	if c.starved.hasBegun {
 		return
 	}
-	c.starved = starvedWait{hasBegun: true, lostTimeOrigin: c.path.getStarvation().MeasureLostTime()}
+	c.starved = starvedWait{hasBegun: true, origin: c.path.getStarvation().MeasureStalls()}
 	if !c.hasWaited {
-		c.starved.lostTimeOrigin -= c.path.driver.Now() - c.arrival
+		c.starved.origin = c.starved.origin.Subtract(refill.Stalls{}.AddDelay(c.path.driver.Now() - c.arrival))
 	}
 }
 
-func (c *allocationCall) isStarved() bool { return c.hasLostTime(minLostTime) }
-
-func (c *allocationCall) hasLostTime(duration time.Duration) bool {
-	return c.starved.wasSkipped || (c.starved.hasBegun && c.path.getStarvation().MeasureLostTime()-c.starved.lostTimeOrigin >= duration)
-}
-
-func (c *allocationCall) computeStarvedDeadline() time.Duration {
-	if c.hasLostTime(longLostTime) {
-		return c.arrival + maxStarvedWait
+func (c *allocationCall) isStarved() bool {
+	if !c.starved.hasBegun {
+		return false
 	}
-	return c.arrival + shortStarvedWait
+	lost := c.path.getStarvation().MeasureStalls().Subtract(c.starved.origin)
+	return c.starved.wasSkipped || lost.Duration >= minLostTime || lost.CappedDuration >= minRepeatedLostTime
 }
 
 // mayOutlastDeadline reports whether the host is starved, and may have a donor of addresses that the request accepts.
@@ -63,7 +58,7 @@ func (c *allocationCall) mayOutlastDeadline() bool {
 
 // refuseUnlessStarved ends the wait of queued with refusal, unless the host's own lack of processor time explains it.
 func (c *allocationCall) refuseUnlessStarved(queued refill.Request, refusal error) {
-	hasTimedOut := queued.StarvedDeadline < c.computeStarvedDeadline() && c.path.driver.Now() >= queued.Deadline-refill.DeadlineMargin
+	hasTimedOut := queued.StarvedDeadline == 0 && c.path.driver.Now() >= queued.Deadline-refill.DeadlineMargin
 	switch {
 	case !hasTimedOut || !errors.Is(refusal, allocator.ErrNoSpace) || !c.mayOutlastDeadline():
 		c.finishCall(allocator.Allocation{}, refusal)

@@ -8,6 +8,7 @@ import (
 
 	"ringlet/internal/advice"
 	"ringlet/internal/api"
+	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/refill/refilltest"
 	"ringlet/internal/protocol/request"
@@ -69,4 +70,27 @@ func TestRequestThatTheEventLoopHasNotSeenOutlastsItsDeadline(t *testing.T) {
 	require.False(t, outcome.IsDone, "the request ended with %v", outcome.Err)
 	f.waits[1].done(request.ErrLoopTimeout)
 	require.ErrorIs(t, outcome.Err, request.ErrLoopTimeout)
+}
+
+// N676: the refusal of a repeated request would come after more than 2 s.
+func TestOneShortStallAsksNoCallerToRepeatItsRequest(t *testing.T) {
+	for stallCount, expected := range map[int]error{1: allocator.ErrNoSpace, 2: request.ErrGrantPending} {
+		f := newFixture(t)
+		host := f.hosts[0]
+		f.cluster.RunFor(refilltest.SettleTime)
+		f.cluster.InterceptMessage = func(message *simulator.Message) {
+			if message.Kind != messaging.KindOrder {
+				message.Deliver()
+			}
+		}
+		host.AllocateMany(refilltest.CountFree(host))
+		var outcome *reply
+		host.RunOnLoop("request", func() { outcome = f.startAllocation(request.Allocation{ID: "web", Caller: queuedCaller{}}) })
+		for range stallCount {
+			f.cluster.RunFor(300 * time.Millisecond)
+			host.Stall(400 * time.Millisecond / time.Duration(stallCount))
+		}
+		f.cluster.RunFor(request.Timeout)
+		require.ErrorIs(t, outcome.Err, expected)
+	}
 }
