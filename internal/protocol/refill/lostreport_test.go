@@ -188,3 +188,49 @@ func TestBalancerStopsRepeatingARefusedOrder(t *testing.T) {
 		require.Greater(t, cluster.SumCounters()["refill.rebalancing_orders_sent"], orderCount)
 	})
 }
+
+// N688: a delayed report offers a reserve that its host has since given up, together with its market of the pool.
+// The last address is pinned, so a start gets it only once no order to the other site is pending.
+func TestOutdatedReportOfAHostWithoutAMarketBlocksNoLastResort(t *testing.T) {
+	const staticOffset = 8*256 + 100 // 10.32.8.100
+	for _, losesTotals := range []bool{false, true} {
+		t.Run(fmt.Sprint("losesTotals=", losesTotals), func(t *testing.T) {
+			t.Parallel()
+			cluster := newPoolCluster(t, 6, "")
+			cluster.RunFor(refilltest.SettleTime)
+			isOwner := func(host *simulator.Host) bool { return host.Node.Allocator.ViewPool(poolName).Counts().Owned > 0 }
+			others := slices.DeleteFunc(slices.Clone(cluster.Hosts), isOwner)
+			recipient, pinOwner, former := others[0], others[1], others[len(others)-1]
+			require.Equal(t, 3, former.AllocateManyFrom(poolName, 3))
+			cluster.RunFor(time.Minute)
+			var reports []*simulator.Message
+			dropMessages(cluster, func(message *simulator.Message) bool {
+				if message.From == former && message.Kind == messaging.KindPoolMessage {
+					reports = append(reports, message)
+				}
+				return false
+			})
+			former.ReleaseAll()
+			cluster.RunFor(time.Minute)
+			cluster.InterceptMessage = nil
+			cluster.RunFor(65 * time.Minute)
+			require.False(t, isOwner(former))
+
+			require.NoError(t, pinOwner.ClaimFrom(poolName, staticOffset).Wait().Err)
+			cluster.RequireFullPool(recipient, poolName)
+			pinOwner.ReleaseAll()
+			cluster.RunFor(time.Minute)
+			dropMessages(cluster, func(message *simulator.Message) bool { return losesTotals && message.To == former })
+			reports[0].Deliver()
+			// The other sites learn of the offer, but send no order for their reserves yet.
+			cluster.RunFor(400 * time.Millisecond)
+			cluster.InterceptMessage = nil
+			if !losesTotals {
+				cluster.RunFor(time.Minute)
+				freeCount, _ := pinOwner.Node.Refill.EstimatePoolFreeCount(poolName)
+				require.Equal(t, 1, freeCount)
+			}
+			require.NoError(t, recipient.AllocateFrom(poolName).Wait().Err)
+		})
+	}
+}

@@ -200,10 +200,33 @@ func (r *Refill) handlePoolMessage(from hostid.Node, message poolMessage) error 
 	if target == nil && message.Kind == messaging.KindInventoryReport {
 		target = r.openMarket(message.Pool)
 	}
-	if target == nil || target.pool == nil || target.pool.network.handlers[message.Kind] == nil {
+	if target == nil {
+		return r.answerWithoutMarket(from, message)
+	}
+	if target.pool == nil || target.pool.network.handlers[message.Kind] == nil {
 		return nil
 	}
 	return target.pool.network.handlers[message.Kind](from, message.Body)
+}
+
+// answerWithoutMarket corrects a matchmaker that has missed the withdrawal of the host's report, and so still offers its former addresses.
+func (r *Refill) answerWithoutMarket(from hostid.Node, message poolMessage) error {
+	switch message.Kind {
+	case messaging.KindSpaceTotals:
+		for _, described := range []scope{scopeHost, scopeChild} {
+			r.outbox.queueMessage(from, message.Pool, messaging.KindInventoryReport, report{Scope: described})
+		}
+	case messaging.KindOrder:
+		var received order
+		if err := codec.Decode(message.Body, &received); err != nil {
+			return err
+		}
+		if received.Scope == scopeHost && received.Count > 0 {
+			refusal := result{ID: received.ID, SettledCount: received.Count}
+			r.outbox.queueMessage(from, message.Pool, messaging.KindOrderResult, refusal.withInventory(inventory{Domain: r.topology.domain}))
+		}
+	}
+	return nil
 }
 
 // keepLinks keeps those of every market. The default one precedes the others, in case they exceed the limit.
