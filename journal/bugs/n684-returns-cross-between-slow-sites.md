@@ -1,13 +1,15 @@
-# N684: returns of fragments cross between two slow sites for minutes (open)
+# N684: beside a slow disk, two sites returned fragments to each other for minutes
 
-**Found by.** The campaign, in 1 of 100,000 schedules (seed 920038912). It was not run on real daemons.
+**Found by.** The campaign, in 1 of 100,000 schedules (seeds 920038912 and 940022183). A model read the traces. It was not run on real daemons.
 
-**Symptom.** Two sites of one host each have a round trip of 2 s, and one has a slow disk. An export is still in flight at each of the operator's 12 visits. With ten times as many visits, the returns end after about 195 s.
+**Symptom.** Two sites have one host each, and one of those has a slow disk. In the idle cluster, an export was still in flight at each of the operator's 12 visits. The returns ended after about 195 s.
 
-Seed 940022183 shows the same with only a slow disk.
+**Cause.** We first blamed only returns that cross. The traces showed mostly truncated ones. An export that takes over 2.5 s always counts as stalled, so only its trial batch of one or two addresses was written. A range of 8 addresses thus needed 8 rounds of 11 s. Each remainder was a new fragment, which `mayReturn` allowed. Some trial batches also cut a range in two, which the other host then returned, and those returns crossed.
 
-**Cause.** Each export takes about 10 s, which is longer than a round of returns. So the two hosts' returns of adjacent single addresses cross, and swap them. `mayReturn` limits the repetitions of each, which is why they end.
+**Fix.** After a return to another site has taken over 1 s, the host makes no more of those until its containers change. That is the spread of the hosts' rounds, beyond which returns can cross.
 
-**Next.** Let only the higher node return a fragment to another site while the other could return the adjacent one. No fix has been tried.
+**Not built.** Letting only the higher node return would have left the truncation. Returning only fragments that fit a trial batch would have ended all large returns of an idle site.
 
-**Test.** `TestReturnsBetweenTwoSlowSitesEndWithinTwoMinutes` replays the seed as an expected failure.
+**Test.** `TestIdleHostMakesNoFurtherReturnAfterASlowExport` counts 1 return, and 23 without the fix. Both seeds pass.
+
+**Cost.** An idle host whose return has met a split or a slow disk keeps its other fragments of other sites' ranges until one of its containers starts or ends. They stay usable.

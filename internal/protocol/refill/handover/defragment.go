@@ -50,7 +50,7 @@ type Policy interface {
 // Defragmenter merges the host's adjacent ranges, and returns unused fragments to
 // the owners next to them. No return adds a range or a CIDR, and each removes one
 // or the other. That holds only for a complete return that crosses no other, so mayReturn
-// also limits the repetitions, and an idle fleet comes to rest.
+// and hasSlowExport also limit the repetitions, and an idle fleet comes to rest.
 //
 // A return is only a record, which gossip delivers, so it needs no dial. It skips a drained
 // host, and a domain that is partly out of reach, where it could strand the addresses.
@@ -67,6 +67,9 @@ type Defragmenter struct {
 	credit float64
 	// recentReturns holds up to recentReturnCount returns since the host's containers last changed.
 	recentReturns []pastReturn
+	// hasSlowExport means that a return to another site has outlasted roundDelay since the host's containers last changed.
+	// Such returns cross those of the recipient, and a stall truncates them to a trial batch, which can add a range.
+	hasSlowExport bool
 	// isFinished means that the last round has left no fragment for later. lastUsage is that
 	// round's, and changeCount counts the ring's changes since.
 	isFinished  bool
@@ -117,7 +120,7 @@ func (d *Defragmenter) pollActivity() bool {
 	d.polledCounts = d.host.Allocator.Counts()
 	isActive := d.polledCounts.Created != previous.Created || d.polledCounts.Held != previous.Held
 	if isActive {
-		d.recentReturns = nil
+		d.recentReturns, d.hasSlowExport = nil, false
 	}
 	return isActive
 }
@@ -171,8 +174,13 @@ func (d *Defragmenter) computeReturnRate() float64 {
 // returnFragments makes all transfers in one event, so that they share one fsync and
 // one quorum write. A return changes the ring, which schedules the next round.
 func (d *Defragmenter) returnFragments(fragments []fragment) {
+	startedAt := d.host.Now()
 	for _, selected := range fragments {
-		d.sender.WriteGrants(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {})
+		d.sender.WriteGrants(block.NewSet(selected.span), ownership.Recipient{ID: selected.recipient}, func(transfer.Grant, bool) {
+			if !d.host.IsOwnDomain(selected.recipient.Domain) && d.host.Now()-startedAt > roundDelay {
+				d.hasSlowExport = true
+			}
+		})
 		d.recentReturns = append(d.recentReturns, pastReturn{selected, d.polledCounts.Owned})
 	}
 	d.recentReturns = slices.Delete(d.recentReturns, 0, max(0, len(d.recentReturns)-recentReturnCount))
@@ -233,7 +241,7 @@ func (d *Defragmenter) selectFragments() (fragments []fragment, isComplete bool)
 // share. A larger count within the site's surplus goes with the probability at which the mean export equals that share.
 func (d *Defragmenter) drawExport(count int, exportableCount *int) bool {
 	share := *exportableCount
-	if !d.sender.CanExport() || count > share*maxExportShareCount ||
+	if d.hasSlowExport || !d.sender.CanExport() || count > share*maxExportShareCount ||
 		(count > share && count > share*len(d.host.ListActiveNodes(d.host.Member.Self().Domain))) {
 		return false
 	}

@@ -69,3 +69,21 @@ func TestHostReturnsARangeAboveItsShareOfTheSitesSurplus(t *testing.T) {
 		require.Equal(t, len(cluster.Hosts), cluster.Hosts[0].Node.Replica.Ring().CountRanges(), "seed %d", seed)
 	}
 }
+
+// N684: each export of the slow host stalls after its trial batch, so its range would return one address at a time.
+func TestIdleHostMakesNoFurtherReturnAfterASlowExport(t *testing.T) {
+	t.Parallel()
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/23"}, 1, 1)
+	slow, other := sites[0][0], sites[1][0]
+	cluster.RunFor(refilltest.SettleTime)
+	slow.Disk.SyncLatency = simulator.MaxSyncLatency
+	transferRange(t, other, slow, 64, 40)
+	cluster.RunFor(3 * time.Minute)
+	require.EqualValues(t, 1, slow.Counters["refill.fragments_returned"])
+
+	// A change of its containers lets the host try again.
+	slow.Disk.SyncLatency = other.Disk.SyncLatency
+	require.NoError(t, slow.AllocateNext().Wait().Err)
+	refilltest.RequireQuiescence(t, cluster)
+	require.Equal(t, len(cluster.Hosts), slow.Node.Replica.Ring().CountRanges())
+}
