@@ -60,10 +60,30 @@ func (t *exportTracker) isEmpty() bool {
 	return len(t.orders) == 0
 }
 
-// awaitsOtherSite reports whether addresses may be on their way to this root or another. The lack of a source then proves nothing.
-func (m *matchmaker) awaitsOtherSite() bool {
+// awaitsAddresses reports whether addresses may be on their way to this root or another, from another
+// site or from a slow donor. The lack of a source then proves nothing.
+func (m *matchmaker) awaitsAddresses() bool {
 	groups := &m.sources.groups
-	return !m.exports.isEmpty() || slices.ContainsFunc(groups.sources, func(known *source) bool {
+	_, isOverdue := m.checkPendingOrders(&m.sources.hosts, &m.sources.leaves, groups)
+	return isOverdue || !m.exports.isEmpty() || slices.ContainsFunc(groups.sources, func(known *source) bool {
 		return known.AwaitsExport && !groups.isSilent(known, m.host.Now())
 	})
+}
+
+// checkPendingOrders reports whether a source in tables that has reported unpinned addresses owes an answer, for
+// under maxAnswerDelay, and whether such an answer is late. That source is debited or silent, so no order finds its addresses.
+func (m *matchmaker) checkPendingOrders(tables ...*sourceTable) (isPending, isOverdue bool) {
+	now := m.host.Now()
+	for _, table := range tables {
+		for _, known := range table.sources {
+			orderedAt := known.orderedAt
+			if orderedAt == env.DistantPast {
+				orderedAt = m.search.checkedAt
+			}
+			if orderedAt <= now && now-orderedAt < maxAnswerDelay && (known.FreeCount > known.PinnedCount || known.AvailableCount > 0) {
+				isPending, isOverdue = true, isOverdue || now-orderedAt >= minOrderTimeout || table.isSilent(known, now)
+			}
+		}
+	}
+	return isPending, isOverdue
 }

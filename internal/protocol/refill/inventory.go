@@ -34,7 +34,7 @@ type fallbackCounts struct {
 	SpokeHeldCount int `cbor:"4,keyasint,omitempty"`
 	// PinnedCount is a part of LastResortCount. Commit 6a547762 omits it.
 	PinnedCount int `cbor:"5,keyasint,omitempty"`
-	// AwaitsExport means, in the sum of a group, that its site has pins and its matchmaker's exportTracker is not empty.
+	// AwaitsExport means, in the sum of a group, that its site has pins and its matchmaker awaits another site or a slow donor.
 	AwaitsExport bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -55,7 +55,7 @@ func (m *matching) forwardParts(requested order) (rest order, exports result) {
 		skipsPins := false
 		rest.IsLastResort = m.isLastResort && (selected == nil || selected.scope == scopeFleet)
 		if selected == nil && m.isLastResort && rest.UrgentCount > 0 && m.canMatchFor(rest.Recipient) {
-			rest.SparesPins = rest.SparesPins || m.awaitsOtherSite()
+			rest.SparesPins = rest.SparesPins || m.awaitsAddresses()
 			exports.SparesPins = rest.SparesPins
 			selected, count = m.sources.drawInScope(rest, m.excluded, inventory.countUnpinned)
 			if skipsPins = selected != nil && selected.PinnedCount > 0; selected == nil {
@@ -152,7 +152,7 @@ func (m *matching) forwardPart(selected *source, part order) {
 		}
 		if answer.hasProgress() {
 			// A late refusal has no retry, and must not make the recipient take its own pinned address either.
-			answer.SparesPins = answer.SparesPins || (m.isLastResort && m.awaitsOtherSite())
+			answer.SparesPins = answer.SparesPins || (m.isLastResort && m.awaitsAddresses())
 			m.reply(answer)
 		}
 		return nil

@@ -51,7 +51,15 @@ func newTotalsExchange(shared *topology, local *matchmaker) *totalsExchange {
 	})
 	buildGroup := func() []inventory {
 		group := sources.sumGroup(publishedSilence)
-		group.AwaitsExport = !local.exports.isEmpty() && sources.sumSite(0).PinnedCount > 0
+		isPending, isOverdue := local.checkPendingOrders(&sources.hosts, &sources.leaves)
+		awaitsExport := !local.exports.isEmpty()
+		// A last resort debits the pins although it spares them, so their count cannot end the flag.
+		if (awaitsExport || isPending) && (local.exports.isPublished || sources.sumSite(0).PinnedCount > 0) {
+			if group.AwaitsExport = awaitsExport || isOverdue; isPending {
+				// No message marks the time at which an order becomes overdue, or expires.
+				e.group.task.ScheduleWithin(minOrderTimeout)
+			}
+		}
 		local.exports.isPublished = group.AwaitsExport
 		return []inventory{group}
 	}
