@@ -28,6 +28,8 @@
 
 A [starved host](../starved-deadline.md) waits beyond its deadline, but one with a slow disk, or with slow donors, does not. Five fsyncs of 550 ms take 2.75 s. A reply that late would break the limit of 2 s whenever the slow disk or donor then hangs, and the simulator checks that limit with fsyncs of up to 2.5 s.
 
+Replying `grant_pending` on time does not help either: a client that repeats its request gets the final refusal as late as one that waits, as [N658's second attempt](n658-starved-host-refuses-late.md) showed.
+
 **Tests.** `TestBurstOnSlowDisksWaitsForOneForcedSync`, `TestBurstOnSlowDisksWaitsOnlyForTheRunningSync` and `TestSyncJoinsTheRunningFlush`. `TestFirstBurstAfterDisksBecomeVerySlowIsServed` is the expected failure at 550 ms.
 
 **Cost.** A disk that hangs within 1.5 s of such a sync, or after slow grants, can strand the orders of 1.5 s.

@@ -25,4 +25,6 @@
 
 **What remains.** At 80 ms, 2 of 1,000 seeds still miss two addresses; we did not trace those. An export from one depot to another crosses thin links for the order, the quorum write and the grant, and a first export is only a trial batch. At 100 ms one such burst in six still misses its last addresses, and at 120 ms one in three.
 
+Seed 940041337 of the campaign is such a burst at cluster version 4, and a model traced it. The last address was pinned on another small site, whose voters are in three sites, so each of its exports took 320 ms. Three of those in a row ended at 1.2 s, and the last resort needed a fourth. Starting it earlier would take pins beside other addresses, which is N588. Waiting longer while grants arrive would make the refusal late in a burst that exceeds the block. Neither was built. Seed 930000065 no longer fails.
+
 **Cost.** An idle donor can lose its last four addresses to one order instead of three.

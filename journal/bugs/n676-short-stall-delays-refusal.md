@@ -8,10 +8,12 @@
 
 **Failed attempt.** Requiring 500 ms instead brought N445 back: 3 to 18 of 384 simulated starts were refused.
 
-**Fix.** After 200 ms, a request waits only for as long as its refusal stays within 2 s. It gets 8 s if it has lost 500 ms by then.
+**First fix.** After 200 ms, a request waited only for as long as its refusal stayed within 2 s. It got 8 s if it had lost 500 ms by then. That left two faults. A caller with a send time still got `grant_pending` after one such stall, and its second request was refused 1.45 s later. And after a change of timing, 3 of N445's 384 simulated starts were refused at 1.9 s, having lost under 500 ms.
 
-**Test.** `TestShortStallAfterASplitDelaysNoRefusal`, which fails without the fix.
+**Fix.** A request is starved once it has lost 500 ms, or 200 ms when each delay counts as at most 100 ms. So one short stall changes no deadline, and the second deadline is gone. None of N445's eight seeds has a refusal.
 
-**What remains** belongs to [N658](n658-starved-host-refuses-late.md): a longer stall, and a caller with a send time. That caller cannot wait so long, so it gets `grant_pending` after 200 ms of lost time, and its second request is refused 1.45 s later.
+**Tests.** `TestShortStallAfterASplitDelaysNoRefusal` and `TestOneShortStallAsksNoCallerToRepeatItsRequest`.
 
-**Cost.** A starved request can be queued once more. `mass-failure` was measured before this change.
+**What remains** belongs to [N658](n658-starved-host-refuses-late.md): a longer stall, or several.
+
+**Cost.** After one stall of 200 to 500 ms, a grant has only the rest of the usual 1.45 s.
