@@ -114,6 +114,6 @@ Tests that pinned a failing seed were replaced by scenarios. Each new action cha
 
 After the rounds were redesigned, no schedule detected `paxos-ignores-promise` or `omit-pending-export`. One schedule in six now has an action for each (`schedule/quorums.go`), drawn from a generator of its own so that the others stay as they were. Of the first 700 seeds, 37 detect the first mutation and 4 the second.
 
-**A dial must cross a depot's queue.** Seed 920073345 failed, because rings differed 30 s after the heal. A host with a fast clock dialed 97 times a second, and the depot's uplink held 34 s of packets at the heal. We first blamed the link, which drops nothing. But 88% of those bytes were first flights of TLS, which the simulator sent without TCP's handshake through that queue. A real dial times out behind it, and sends none. The simulated one now does too. With only that change, the queue stays under 2.5 s and the seed passes. No check has changed.
+**A dial must cross a depot's queue.** Seed 920073345 failed, because rings differed 30 s after the heal. A host with a fast clock dialed 97 times a second, and the depot's uplink held 34 s of packets at the heal. We first blamed the link, which drops nothing. But 88% of those bytes were first flights of TLS, which the simulator sent without TCP's handshake through that queue. A real dial times out behind it, and sends none. The simulated one now does too. With only that change, the queue stays under 2.5 s and the seed passes. No check has changed. One seed of N567's second expected failure then had no refusal, so that test now fails while any seed has one.
 
 **The operator must not ask the code under test.** For a while, `hasLostSiteQuorum` called the verifier's own rule. A model as tester made that rule always false, and no schedule reported the stall. The harness has its own rule again. In schedules with drains, it still asks the verifier whether a confirmed witness is enough.

@@ -48,8 +48,10 @@ func TestCutOffDepotCanAllocateMostOfAnEvenShare(t *testing.T) {
 }
 
 // The depots run out during a cut, and their starts continue. A dial crosses a healed cut within about a second.
+// The bug is open while any seed has a refusal.
 func TestReconnectedDepotServesItsStarts(t *testing.T) {
 	const interval, reconnectTime = 200 * time.Millisecond, 1400 * time.Millisecond
+	var violation error
 	runScript(t, simulator.Options{CIDR: "10.32.0.0/19", IsLarge: true, InterSiteDelay: 20 * time.Millisecond}, func(s *script) {
 		hubHosts := slices.Concat(s.AddHosts("a", 15), s.AddHosts("b", 15), s.AddHosts("c", 12))
 		var depots [][]*host
@@ -78,10 +80,9 @@ func TestReconnectedDepotServesItsStarts(t *testing.T) {
 		startContainers(30 * time.Second)
 		s.Heal()
 		startContainers(reconnectTime)
-		var violation error
 		for _, call := range startContainers(4 * time.Second) {
 			violation = cmp.Or(violation, call.Wait().Err)
 		}
-		knownbug.ExpectFailure(t, "N567", violation, "the host has no free address")
 	})
+	knownbug.ExpectFailure(t, "N567", violation, "the host has no free address")
 }
