@@ -72,6 +72,7 @@ func (m *matchmaker) awaitsAddresses() bool {
 
 // checkPendingOrders reports whether a source in tables that has reported unpinned addresses owes an answer, for
 // under maxAnswerDelay, and whether such an answer is late. That source is debited or silent, so no order finds its addresses.
+// No answer is late while no other peer has been heard from either, because a host that is cut off may use its own pins.
 func (m *matchmaker) checkPendingOrders(tables ...*sourceTable) (isPending, isOverdue bool) {
 	now := m.host.Now()
 	for _, table := range tables {
@@ -81,7 +82,8 @@ func (m *matchmaker) checkPendingOrders(tables ...*sourceTable) (isPending, isOv
 				orderedAt = m.search.checkedAt
 			}
 			if orderedAt <= now && now-orderedAt < maxAnswerDelay && (known.FreeCount > known.PinnedCount || known.AvailableCount > 0) {
-				isPending, isOverdue = true, isOverdue || now-orderedAt >= minOrderTimeout || table.isSilent(known, now)
+				isLate := now-orderedAt >= minOrderTimeout || table.isSilent(known, now)
+				isPending, isOverdue = true, isOverdue || (isLate && m.timeouts.contactAt > orderedAt)
 			}
 		}
 	}

@@ -51,6 +51,7 @@ func newMarket(host *transfer.Host, sender *transfer.Sender, timeouts *Timeouts,
 	m.donor.hasWaiters = func() bool { return m.waiters.countWaiters() > 0 }
 	m.reporter = newReporter(host, shared.matchmakerLinks, scopeHost, hostTiming, m.donor.buildInventory)
 	m.matchmaker = newMatchmaker(shared, m.calls, m.donor, m.handleSourceChange)
+	m.matchmaker.timeouts = timeouts
 	m.exchange = newTotalsExchange(shared, m.matchmaker)
 	m.balancer = newBalancer(m.exchange, m.matchmaker)
 	m.requester = newRequester(m, m.matchmaker, budget, nil)

@@ -22,6 +22,8 @@ type matchmaker struct {
 	local   *donor
 	search  *search
 	exports *exportTracker
+	// timeouts says when a peer was last heard from.
+	timeouts *Timeouts
 	// handleChange runs after a result or an order has changed a source to the given inventory.
 	handleChange func(inventory)
 	// buildSiteTotals is that of the totalsExchange.
