@@ -123,6 +123,40 @@ func TestSwitchToTheTunnelKeepsAMasqueradedConnectionToAMember(t *testing.T) {
 	})
 }
 
+func TestForeignMasqueradingLeavesAConnectionToAMemberInTheTunnelAlone(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "vxlan")
+		local, neighbor := hosts[0], hosts[1]
+		waitForExchange(t, local.container, neighbor.namespace, neighbor.address)
+		local.namespace.Run("sh", "-ec", "iptables -t nat -A POSTROUTING -s $0 ! -d $0 -j MASQUERADE --random-fully", fleetBlock)
+		connection := openEchoConnection(t, local.container, neighbor.namespace, neighbor.address)
+		require.Equal(t, local.containerAddresses[0], connection.server.RemoteAddr().(*net.TCPAddr).IP.String())
+		for _, switched := range []*rackHost{local, neighbor} {
+			switched.restartWithFlags("--install-routes", "auto")
+			require.NoError(t, connection.exchangeByte(time.Minute))
+		}
+	})
+}
+
+// The added route has the protocol and the metric of FRR's.
+func TestStopOfBGPKeepsAMasqueradedConnectionThatFollowsTheSwitch(t *testing.T) {
+	runIsolated(t, tunnelPrograms, func() {
+		hosts := startRacks(t, ipv4Racks, "--install-routes", "vxlan")
+		local, neighbor, clientAddress := hosts[0], hosts[1], ipv4Racks[0]+"99"
+		client, address := createMachine(t, "client", clientAddress), neighbor.containerAddresses[0]
+		const masquerade = "iptables -t nat -I POSTROUTING -p tcp -m mark --mark 0x4000 -j MASQUERADE --to-ports "
+		local.namespace.Run("sh", "-ec", `ip route add $1 via $2 proto bgp metric 20; iptables -t nat -A PREROUTING -s $0 -j MARK --set-mark 0x4000
+			iptables -t nat -A PREROUTING -s $0 -j DNAT --to $1; `+masquerade+"2000", clientAddress, address, neighbor.address)
+		local.restartWithFlags()
+		waitForSuccess(t, local.namespace.Command("sh", "-c", "nft list chain ip ringlet_vxlan select_source | grep 'uplink.*meta mark'").Args...)
+		waitForExchange(t, client, neighbor.container, local.address)
+		connection := openEchoConnection(t, client, neighbor.container, local.address)
+		local.namespace.Run("sh", "-ec", masquerade+"2001; ip route flush proto bgp")
+		waitUntil(t, "the route has moved", func() bool { return strings.Contains(local.describeRoute(address), "dev ringlet0") })
+		require.NoError(t, connection.exchangeByte(time.Minute))
+	})
+}
+
 // A static route stands in for BGP. The neighbor's name resolves only after the first update of the routes.
 func TestSwitchToTheTunnelKeepsAMasqueradedConnectionIfANameResolvesLate(t *testing.T) {
 	runIsolated(t, tunnelPrograms, func() {

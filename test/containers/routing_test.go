@@ -123,7 +123,7 @@ func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
 			protocol bgp from host { neighbor 192.0.2.12 as 65001; }`)
 		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.ip_forward=1")
 		startProcess(t, "bird", "-f", "-c", "/run/router.conf", "-s", "/run/router.ctl")
-		startProcess(t, hosts[0].namespace.Command("bird", "-f", "-c", "../../packaging/routing/bird.conf", "-s", "/run/host.ctl").Args...)
+		bird := startProcess(t, hosts[0].namespace.Command("bird", "-f", "-c", "../../packaging/routing/bird.conf", "-s", "/run/host.ctl").Args...)
 		runCommand(t, "install", "-d", "-o", "frr", "/run/frr")
 		require.NoError(t, unix.Mount("tmpfs", "/var/tmp", "tmpfs", 0, ""))
 		for _, name := range []string{"zebra", "bgpd"} {
@@ -150,6 +150,13 @@ func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
 		hosts[1].namespace.Run("ip", "link", "delete", "cni0")
 		hosts[1].startContainer("--ip", hosts[0].findOwnedAddress())
 		requireConnectivity(t, hosts)
+
+		t.Log("BIRD's routes yield to those of the tunnel, and end with BIRD")
+		waitUntil(t, "BIRD has a route", func() bool {
+			return strings.Contains(hosts[0].namespace.Run("ip", "route", "show", "proto", "bird"), "metric 4096")
+		})
+		bird.stopWithSignal(unix.SIGTERM)
+		require.Empty(t, hosts[0].namespace.Run("ip", "route", "show", "proto", "bird"))
 	})
 }
 

@@ -41,6 +41,8 @@ type Tunnel struct {
 	NextHopPrefix  netip.Prefix
 	// IsSwitching means that routes are moving into the tunnel, and that their flows are being replaced.
 	IsSwitching bool
+	// OverriddenBlocks have routes that move into the tunnel only when a BGP daemon stops.
+	OverriddenBlocks []netip.Prefix
 }
 
 func (f family) newTunnelTable() *nftables.Table {
@@ -293,13 +295,15 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 		}
 	}
 	isMasqueraded := compareMasked(&expr.Meta{Key: expr.MetaKeyMARK, Register: 1}, encodeWord(masqueradeMarks), expr.CmpOpNeq, encodeWord(0))
+	movingBlocks := tunnel.OverriddenBlocks
 	if tunnel.IsSwitching {
-		// Masquerading would bind a flow that starts now to the uplink that its route is about to leave.
-		for _, block := range f.selectPrefixes(tunnel.Blocks) {
-			for _, name := range tunnel.Uplinks {
-				isToUplink := compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, name)
-				source.addRule(slices.Concat(isToUplink, isMasqueraded, f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)), takeHostAddress...)
-			}
+		movingBlocks = tunnel.Blocks
+	}
+	// Masquerading would bind a flow that starts now to the uplink that its route is about to leave.
+	for _, block := range f.selectPrefixes(movingBlocks) {
+		for _, name := range tunnel.Uplinks {
+			isToUplink := compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpEq, name)
+			source.addRule(slices.Concat(isToUplink, isMasqueraded, f.compareAddress(f.destinationOffset, expr.CmpOpEq, block)), takeHostAddress...)
 		}
 	}
 	source.addRule(compareInterface(expr.MetaKeyOIFNAME, expr.CmpOpNeq, tunnel.InterfaceName), returnVerdict)
@@ -308,7 +312,11 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
 	source.addRule(isFromHost, takeHostAddress...)
 	for _, block := range f.selectPrefixes(tunnel.Blocks) {
-		source.addRule(f.compareAddress(f.sourceOffset, expr.CmpOpEq, block), returnVerdict)
+		isFromBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block)
+		// A translation to the same address excludes the masquerading of all that leaves the blocks, as by ipMasq.
+		source.addRule(slices.Concat(isFromBlock, f.matchMemberAt(f.destinationOffset, true)),
+			f.loadAddress(f.sourceOffset), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+		source.addRule(isFromBlock, returnVerdict)
 	}
 	// The network can route an unmasqueraded container's replies through this host, which has not seen the request.
 	// Conntrack takes such a UDP datagram, or a TCP segment without SYN, for the start of a connection.

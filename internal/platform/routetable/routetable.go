@@ -80,6 +80,8 @@ func containsKey(sorted []Route, route Route) bool {
 type Table struct {
 	// ListRecentAddresses, unless nil, returns the addresses that local containers have recently released.
 	ListRecentAddresses func() []netip.Addr
+	// TracksBGPRoutes enables SelectOverriddenBlocks, at the cost of memory for each such route.
+	TracksBGPRoutes bool
 
 	handle *netlink.Handle
 	// socket carries the routes, in batches, which handle lacks. See journal/route-reconciler.md.
@@ -90,6 +92,8 @@ type Table struct {
 	networks              []network
 	// defaultDeviceIndexes holds the interfaces of the default routes of all tables.
 	defaultDeviceIndexes []int
+	// bgpPrefixes holds the destinations of the BGP routes whose metric is below PeerMetric.
+	bgpPrefixes []netip.Prefix
 }
 
 // Open returns a table that knows no route until Reload.
@@ -153,7 +157,7 @@ func (t *Table) Reload() error {
 		return fmt.Errorf("list the kernel's nexthop objects: %w", err)
 	}
 	var networks []network
-	t.defaultDeviceIndexes = nil
+	t.defaultDeviceIndexes, t.bgpPrefixes = nil, nil
 	err = t.visitRoutes(func(route kernelRoute) {
 		t.defaultDeviceIndexes = append(t.defaultDeviceIndexes, route.defaultDeviceIndexes...)
 		if route.NextHopID != 0 && route.protocol == Protocol {
@@ -167,6 +171,9 @@ func (t *Table) Reload() error {
 			t.installed.addRoute(route.Route)
 		case route.isDeviceRoute():
 			networks = append(networks, network{route.Prefix, route.DeviceIndex, route.protocol != unix.RTPROT_KERNEL})
+		case t.TracksBGPRoutes && route.table == unix.RT_TABLE_MAIN && route.metric < PeerMetric &&
+			(route.protocol == unix.RTPROT_BGP || route.protocol == unix.RTPROT_BIRD):
+			t.bgpPrefixes = append(t.bgpPrefixes, route.Prefix)
 		}
 	})
 	if err != nil {
@@ -175,6 +182,16 @@ func (t *Table) Reload() error {
 	// An added route counts only on a bridge, as in a migration. On a tunnel it leads to other hosts.
 	t.networks = slices.DeleteFunc(networks, func(candidate network) bool { return candidate.isAdded && t.findBridge(candidate.deviceIndex) == nil })
 	return nil
+}
+
+// SelectOverriddenBlocks returns those of blocks in which, at the last Reload, a BGP route took precedence over a route to a peer.
+func (t *Table) SelectOverriddenBlocks(blocks []netip.Prefix) (selected []netip.Prefix) {
+	for _, block := range blocks {
+		if slices.ContainsFunc(t.bgpPrefixes, func(prefix netip.Prefix) bool { return prefix.Bits() >= block.Bits() && block.Overlaps(prefix) }) {
+			selected = append(selected, block)
+		}
+	}
+	return selected
 }
 
 // Everything is the scope of all routes.

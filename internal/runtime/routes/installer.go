@@ -88,6 +88,7 @@ func (i *installer) dependsOnNetwork(network netip.Prefix) bool {
 
 func (i *installer) reloadKernelState() error {
 	if i.config.Mode.IsEnabled() {
+		i.table.TracksBGPRoutes = i.config.Mode == Auto || i.config.Mode == VXLAN
 		if err := i.table.Reload(); err != nil {
 			return err
 		}

@@ -238,6 +238,7 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		RoutesDirectly:    i.config.Mode == Auto || i.config.Mode == All,
 		NextHopPrefix:     routetable.NextHopPrefix,
 		IsSwitching:       t.isSwitching,
+		OverriddenBlocks:  i.table.SelectOverriddenBlocks(i.blocks),
 	}
 	for _, index := range slices.Sorted(maps.Keys(t.uplinks)) {
 		expected.Uplinks = append(expected.Uplinks, t.uplinks[index].Name)
