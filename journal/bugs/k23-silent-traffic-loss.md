@@ -27,7 +27,13 @@ A summary route through an uplink without forwarding, and one through a manageme
 
 ## What stays
 
-Only the daemon follows a container's change of its MAC address, so packets are lost until it has.
+Only the daemon follows a container's change of its MAC address, so packets are lost until it has. Three designs that need no daemon were tried on one veth pair, for IPv4.
+
+| Attempt | Result |
+|---|---|
+| The broadcast address in the host's neighbour entry | TCP fails even without a change, because the kernel accepts a segment only in a frame for its own MAC address. |
+| No ARP in the container, and a promiscuous host end | TCP still fails after the change. |
+| A dynamic entry with `extern_learn`, which the kernel's limit exempts, with `arp_notify` and the gateway's address on the host's end | TCP follows the change at once. But a container that answers no ARP, as every one with a requested MAC address, lost all traffic once the entry had aged. The gateway's two addresses also took 0.6 ms for each pair beside 400 others, and 2.6 ms beside 500, on a busy machine. Every start would pay that, for a change that few containers make. |
 
 ## Tests
 

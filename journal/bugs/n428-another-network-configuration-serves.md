@@ -34,4 +34,4 @@ The tests are `TestPodThatOvertookRingletRestartsOnANodeThatJoinsAfterTheImport`
 
 **Fourth fix.** See [N641](n641-one-pass-over-foreign-sandboxes.md).
 
-**Open.** A first Ringlet pod that was never scheduled leaves nothing on the node, which then equals one that a wider `nodeSelector` has just added, whose pods must stay. The expected failure is `TestPodThatOvertookAnUnscheduledRingletPodRestarts`.
+**Open.** A first Ringlet pod that was never scheduled leaves nothing on the node, which then equals one that a wider `nodeSelector` has just added, whose pods must stay. The API server does not separate them either. Take a Node that has had the selected label since its creation, and whose pending Ringlet pod was deleted, and another that has only just got that label. Both have the same DaemonSet, the same labels and a new Ringlet pod; a deleted pod leaves only Events, which expire, and a label has no time of its own. A rule that restarts the first node's pods therefore restarts every pod of the second, in the middle of a migration by labels. The expected failure is `TestPodThatOvertookAnUnscheduledRingletPodRestarts`.

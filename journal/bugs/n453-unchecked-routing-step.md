@@ -12,4 +12,4 @@
 
 **Still open.** A node that reboots or joins during the halted rollout has no BIRD, and a pod that replaces no other makes no check. Its pods are unreachable until the release is back at the revision of the other nodes. The agent of commit `4c224661` makes no check at all, so a rollback to that release must first leave `bgp`; this case follows from the code and was not run.
 
-**Considered, not built.** `helm.sh/resource-policy: keep` on the DaemonSet `ringlet-bgp` would give such a node a BIRD. But Helm would then never delete it, also not after the documented steps or an uninstallation, and a joining node would still send VXLAN to nodes that refuse it.
+**Failed attempt.** We gave the DaemonSet `ringlet-bgp` the annotation `helm.sh/resource-policy: keep`, and ran that step on three real nodes. The node then had a BIRD and its routes, but still lost every packet to the other site. It runs the halted revision, whose tunnel routes take precedence, and the other nodes refuse VXLAN. Helm would also never delete that DaemonSet, not even after the documented steps or an uninstallation. The change was dropped.

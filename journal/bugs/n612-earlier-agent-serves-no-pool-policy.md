@@ -6,8 +6,10 @@
 
 **Cause.** The node keeps this release's plugin and network configuration, which ask the agent for the policy. The agent of 6a547762 has no such socket.
 
-**Open.** No fix was built. The released agent cannot change, and the plugin has no current source of the policy without it. A default address or a saved copy would bring back N498, which turns a refusal into a wrong address. The daemon could read the API server itself, at the price of a Kubernetes client in every host's daemon.
+**Open.** The released agent cannot change, and the plugin has no current source of the policy without it. A default address or a saved copy would bring back N498, which turns a refusal into a wrong address. The daemon could read the API server itself, at the price of a Kubernetes client in every host's daemon.
 
 **Test.** `TestPodStartsWhileAnAgentOfThePreviousReleaseRunsTheDaemon` is the expected failure.
 
-**Considered, not built.** The plugin could read the agent's file of served pods, as the agent does during an outage. That would restart those pods but no new one, and with a policy that nothing refreshes while the API server is reachable.
+**Failed attempt.** The plugin read the agent's file of served pods when no agent listened. A served pod then restarted in its pool, but a new pod was still refused. After its namespace had lost access to the pool, the served pod got an address of that pool, where the agent refuses it. That is N498 again, while the API server is reachable, so the change was dropped.
+
+**Not tried.** The daemon, which inherits the old pod's token, could start this release's `ringlet-kubernetes` to serve the policy. Every node would have to keep that executable of 34 MB, only for a rollback that halts.

@@ -19,6 +19,8 @@
 
 **Still open.** The wait is up to two dumps after the scan, at about 0.2 s for 100,000 entries. In the simulator, starts succeed with a wait of 1.1 s, and a few are refused with 1.4 s. `TestStartsOnOtherHostsOutlastASlowDeletionOfFlows` is the expected failure.
 
+**Failed attempt.** With a request's wait raised from 1.5 to 4 s, the simulator reported a start that was neither served nor refused within the promised 2 s, in this test and in `TestOneHostAllocatesAllOfAPoolAndIsThenRefused`. That holds for any design that reads the table: the address must not move before its flows are gone, so a read that outlasts the request's wait leaves only a refusal. The options below could at most raise the size at which that begins.
+
 | Option, not built | Why not |
 |---|---|
 | Undo the fix of N546, or end the wait after a timeout | The next holder would receive another container's datagrams, which is worse than a refusal that a retry ends. |
