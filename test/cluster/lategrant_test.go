@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ringlet/internal/testing/prerequisite"
 	"ringlet/internal/testing/testbed/cluster"
 	"ringlet/internal/testing/testbed/localapi"
 )
@@ -58,8 +59,10 @@ func TestGrantAfterARestartOfItsClaimantWaitsForTheRepeatedRequest(t *testing.T)
 func TestHostWithAnUnansweredClaimRollsBackAtVersion4(t *testing.T) {
 	t.Parallel()
 	f := startFourthReleaseCluster(t, 3)
+	f.restartWithRelease(prerequisite.LatestRelease, f.Hosts()...)
 	host, owner := f.FindHost("a1"), f.FindHost("a2")
 	f.upgradeHost(host)
+	f.waitForOutput(host, "The cluster version is 4.", "cluster-version")
 	address := listOwnedRanges(t, host, owner)[0].Last.Prev()
 	require.NoError(t, owner.Pause())
 	require.Equal(t, localapi.NotReady, f.startContainer(host, address).Outcome)

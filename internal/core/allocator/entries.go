@@ -37,9 +37,9 @@ const (
 	entryBoot
 	// entryPin is an offset that is pinned until its next entryAssign or entryDisown.
 	entryPin
-	// entryRequest is an unowned offset that its next entryAdopt pins, from cluster version 5.
+	// entryRequest is an unowned offset that its next entryAdopt pins.
 	entryRequest
-	// entryWithdrawal is an offset whose entryRequest no longer applies, from cluster version 5.
+	// entryWithdrawal is an offset whose entryRequest no longer applies.
 	entryWithdrawal
 )
 

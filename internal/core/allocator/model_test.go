@@ -153,7 +153,7 @@ func (r *modelRun) checkAllocate(request Request) {
 }
 
 func (r *modelRun) requestAddress(offset block.Offset, isRefused bool) {
-	_, cancel := r.PinOnAdoption(offset, true)
+	_, cancel := r.PinOnAdoption(offset)
 	if address := &r.addresses[offset]; isRefused {
 		cancel()
 		address.requestedAt = 0

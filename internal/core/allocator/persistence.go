@@ -40,7 +40,7 @@ func (a *Allocator) Restore(kind env.EntryKind, payload []byte) error {
 	case kind == entryPin && len(rest) == 0 && a.holds.IsOwned(offset):
 		a.applyPin(offset)
 	case kind == entryRequest && len(rest) == 0 && !a.holds.IsOwned(offset):
-		a.applyRequest(offset, true)
+		a.applyRequest(offset)
 	case kind == entryWithdrawal && len(rest) == 0:
 		a.removeRequest(offset)
 	case kind == entryRelease && len(rest) == 0:
@@ -103,14 +103,11 @@ func (a *Allocator) copyState() Snapshot {
 	quarantined := a.quarantined.ListSavedOffsets()
 	delayed := a.holds.CopyFree(hold.TierDelayed).ToArray()
 	deferred := a.holds.CopyFree(hold.TierDeferred).CopyIntersection(a.holds.GetHeld(hold.ReuseDelay)).ToArray()
-	requested := slices.DeleteFunc(a.holds.GetHeld(hold.Requested).ToArray(), func(offset block.Offset) bool {
-		return !a.requests[offset].isLogged
-	})
 	return Snapshot{
 		boot: a.boot, changes: a.changes, owned: slices.Collect(a.holds.GetOwned().Spans()),
 		allocations: a.copyAllocations(), pinned: a.holds.GetHeld(hold.Pinned).ToArray(),
 		released: slices.Concat(delayed, deferred, a.holds.CopyFree(hold.TierPinned).ToArray(), quarantined),
-		formers:  a.captureFormers(), requested: requested,
+		formers:  a.captureFormers(), requested: a.holds.GetHeld(hold.Requested).ToArray(),
 	}
 }
 

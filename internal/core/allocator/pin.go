@@ -24,25 +24,20 @@ func (a *Allocator) postPinChange() {
 type pendingRequest struct {
 	// requestedAt is the loop time of the latest request, or of the restart.
 	requestedAt time.Duration
-	isLogged    bool
 }
 
 // PinOnAdoption holds offset as hold.Requested, unless the host owns it. The grant can arrive after the static request
 // has ended, and even after a restart. So the request must not reach the owner before sequence is durable.
-// Without isLogged, whose log entries need cluster version 5, sequence is 0 and a restart forgets the hold.
 // cancel follows the owner's refusal. It does nothing after a later call for offset.
-func (a *Allocator) PinOnAdoption(offset block.Offset, isLogged bool) (sequence uint64, cancel func()) {
+func (a *Allocator) PinOnAdoption(offset block.Offset) (sequence uint64, cancel func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.holds.IsOwned(offset) {
 		return 0, func() {}
 	}
-	if isLogged {
-		a.appendEntry(entryRequest, encodeOffset(a.buffer[:0], offset))
-		sequence = a.lastSequence
-	}
-	request := a.applyRequest(offset, isLogged)
-	return sequence, func() {
+	a.appendEntry(entryRequest, encodeOffset(a.buffer[:0], offset))
+	request := a.applyRequest(offset)
+	return a.lastSequence, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		if a.requests[offset] == request {
@@ -61,16 +56,14 @@ func (a *Allocator) PinOwned(offsets *block.Set) {
 	}
 }
 
-func (a *Allocator) applyRequest(offset block.Offset, isLogged bool) *pendingRequest {
-	a.requests[offset] = &pendingRequest{a.loop.Now(), isLogged}
+func (a *Allocator) applyRequest(offset block.Offset) *pendingRequest {
+	a.requests[offset] = &pendingRequest{a.loop.Now()}
 	a.holds.AddHold(hold.Requested, offset)
 	return a.requests[offset]
 }
 
 func (a *Allocator) withdrawRequest(offset block.Offset) {
-	if a.requests[offset].isLogged {
-		a.appendEntry(entryWithdrawal, encodeOffset(a.buffer[:0], offset))
-	}
+	a.appendEntry(entryWithdrawal, encodeOffset(a.buffer[:0], offset))
 	a.removeRequest(offset)
 }
 

@@ -2,26 +2,23 @@ package allocator
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/core/block"
-	"ringlet/internal/core/env"
-	"ringlet/internal/core/hold"
 )
 
 func TestEveryPrefixOfTheLogPinsOnlyTheAnswersToRequests(t *testing.T) {
 	const refused, old, answered, recent block.Offset = 10, 11, 20, 12
 	f := newFixture(t)
-	_, cancel := f.PinOnAdoption(refused, true)
+	_, cancel := f.PinOnAdoption(refused)
 	cancel()
-	f.PinOnAdoption(old, true)
-	f.PinOnAdoption(answered, true)
+	f.PinOnAdoption(old)
+	f.PinOnAdoption(answered)
 	f.now += PinLifetime
-	f.PinOnAdoption(recent, true)
+	f.PinOnAdoption(recent)
 	f.Adopt(block.NewSpan(10, 16))
 	f.Adopt(block.NewSpan(answered, answered+1))
 	require.Equal(t, []block.Offset{recent, answered}, f.CopySpace().Pinned.ToArray())
@@ -33,19 +30,6 @@ func TestEveryPrefixOfTheLogPinsOnlyTheAnswersToRequests(t *testing.T) {
 		space := restored.CopySpace()
 		require.Equal(t, f.CopySpace().Pinned.CopyIntersection(space.Owned).ToArray(), space.Pinned.ToArray())
 	}
-}
-
-// A daemon of commit 4c224661 refuses a log with a later kind of entry.
-func TestRequestThatIsNotLoggedWritesOnlyEntriesOfVersion4(t *testing.T) {
-	f := newFixture(t)
-	_, cancel := f.PinOnAdoption(10, false)
-	cancel()
-	f.PinOnAdoption(11, false)
-	f.PinOnAdoption(12, false)
-	f.Adopt(block.NewSpan(10, 12))
-	require.True(t, f.restoreInBoot(t, 1)[0].HasHold(hold.Pinned, 11))
-	f.CaptureSnapshot(func() {}).EmitEntries(func(kind env.EntryKind, payload []byte) { f.Append(kind, payload) })
-	require.False(t, slices.ContainsFunc(f.entries, func(entry logEntry) bool { return entry.kind > entryPin }))
 }
 
 func TestExpiredPinIsTheLastChoiceAndNeedsNoSearch(t *testing.T) {

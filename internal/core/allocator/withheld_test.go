@@ -52,7 +52,7 @@ func TestSnapshotKeepsTheReuseDelayOfADeferredAddress(t *testing.T) {
 func TestPinnedAddressesAreReusedInTheOrderOfTheirRelease(t *testing.T) {
 	f := newFixture(t)
 	for _, offset := range []block.Offset{22, 21, 20} {
-		f.PinOnAdoption(offset, false)
+		f.PinOnAdoption(offset)
 		f.Adopt(block.NewSpan(offset, offset+1))
 		if f.now += time.Second; offset == 22 {
 			f.now += reuseDelay

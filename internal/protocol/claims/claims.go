@@ -128,7 +128,7 @@ func (c *Claims) Enqueue(request refill.Request) {
 	pending := &claim{Waiter: refill.Waiter{Request: request, EnqueuedAt: c.host.Now()}}
 	if request.IsStatic {
 		var sequence uint64
-		sequence, pending.cancelPin = c.host.Allocator.PinOnAdoption(request.Offset, c.host.State.Supports(replica.FeatureLoggedClaims))
+		sequence, pending.cancelPin = c.host.Allocator.PinOnAdoption(request.Offset)
 		// A grant that carries the pin needs no earlier entry of the claimant.
 		if !c.host.State.Supports(replica.FeaturePinnedRecords) {
 			c.host.Log.RaiseBarrierTo(sequence)

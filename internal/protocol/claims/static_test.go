@@ -91,8 +91,8 @@ func TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned(t *testing.T) 
 		"snapshot":                         {takesSnapshot: true, grantDelay: time.Second},
 		"grant after a day":                {grantDelay: allocator.PinLifetime + time.Hour},
 	} {
-		// At version 5 the grant has no pin of its own.
-		for _, version := range []replica.Version{replica.Version5, replica.Version6} {
+		// Below version 6 the grant has no pin of its own.
+		for _, version := range []replica.Version{replica.Version4, replica.Version5, replica.Version6} {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
 				cluster, _ := simulator.NewBootstrapped(t, simulator.Options{Seed: 1, CIDR: "10.32.0.0/24", FoundingVersion: version}, 3)
 				cluster.RunFor(refilltest.SettleTime)

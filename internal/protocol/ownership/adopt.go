@@ -129,7 +129,7 @@ func (o *Ownership) adoptSpan(span block.Span, isPinned bool) {
 	o.environment.Counters.Increment("ownership.ranges_adopted")
 	for offset := span.First; isPinned && offset < span.End; offset++ {
 		// No request, and no prefix of the log, has the address without its pin.
-		o.local.PinOnAdoption(offset, true)
+		o.local.PinOnAdoption(offset)
 	}
 	o.local.Adopt(span)
 	o.adopted.AddSpan(span)

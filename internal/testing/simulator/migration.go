@@ -28,6 +28,8 @@ var firstVersionByEntry = map[env.EntryKind]replica.Version{
 	env.AttributeEntries:      replica.Version2, // Attributes
 	env.AttributeEntries + 1:  replica.Version2, // Boot
 	env.AttributeEntries + 2:  replica.Version2, // Pin
+	env.AttributeEntries + 3:  replica.Version4, // Static request
+	env.AttributeEntries + 4:  replica.Version4, // Its withdrawal
 	env.ReplicaEntries + 7:    replica.Version3, // Version vector
 	env.MembershipEntries + 7: replica.Version3, // Unreported addresses
 	env.AllocatorEntries + 4:  replica.Version4, // Change count

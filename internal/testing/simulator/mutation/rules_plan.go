@@ -41,7 +41,7 @@ var planMutations = []Mutation{
 	removeTestedRule("pin-not-logged", Test{"internal/protocol/claims", "TestStaticAddressRestartsInASplit"},
 		Edit{"core/allocator/pin.go", "a.appendEntry(entryPin, encodeOffset(a.buffer[:0], offset))", ""}),
 	removeTestedRule("claim-not-logged", Test{"internal/protocol/claims", "TestAddressThatIsGrantedAfterItsClaimant"},
-		Edit{"protocol/claims/claims.go", "c.host.State.Supports(replica.FeatureLoggedClaims)", "false"}),
+		Edit{"core/allocator/pin.go", "a.appendEntry(entryRequest, encodeOffset(a.buffer[:0], offset))", ""}),
 	removeTestedRule("claim-overtakes-its-log-entry", Test{"internal/protocol/claims", "TestStaticClaimReachesNoOwner"},
 		Edit{"protocol/claims/claims.go", "RaiseBarrierTo(sequence)", "RaiseBarrierTo(0 * sequence)"}),
 	removeTestedRule("late-grant-not-pinned", Test{"internal/protocol/claims", "TestAddressThatIsGrantedAfterItsClaimant"},
