@@ -105,6 +105,21 @@ func TestDockerStaticAddressIsFreeAfterARefusedIPv6Address(t *testing.T) {
 	})
 }
 
+// N647: the first start gets 10.32.0.2 for IPv4.
+func TestDockerIPv6AddressIsThePartnerOfADynamicAddress(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, fleetBlock)
+		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
+		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--ipv6", "--subnet", ipv6Prefix, "pods")
+		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", "--ip6", "fd00:32::2", imageName)
+		require.Contains(t, runCommand(t, "docker", "exec", id, "ip", "address"), "inet 10.32.0.2/")
+		require.Len(t, host.listAllocations(), 1)
+		host.runRinglet("check")
+		runCommand(t, "docker", "rm", "--force", id)
+		host.waitForAllocationCount(0)
+	})
+}
+
 func TestDockerNetworkUsesItsSecondSubnet(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startDockerHost(t, "10.32.0.0/30")

@@ -193,7 +193,7 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		if allocation.Offset, allocation.IsClaim = plan.ToOffset(requested); !allocation.IsClaim {
 			return selected, requested, fmt.Errorf("%s is outside the cluster's %s", requested, plan.FormatPrefixes())
 		}
-		if requested.Is6() && d.pairs.consumeIPv4Claim(allocation.Offset, d.host) {
+		if requested.Is6() && d.pairs.consumeIPv4Request(allocation, d.host) {
 			return selected, requested, nil
 		}
 	} else {
@@ -218,7 +218,7 @@ func (d *Driver) allocateAddress(selected pool, requested netip.Addr, call metho
 		return selected, address, errors.Join(errors.New("a block was added during the request; run the docker command again"), d.host.Release(allocation.ID, nil))
 	}
 	if address.Is4() {
-		d.pairs.recordIPv4(call.PoolID, ipv4Request{id: allocation.ID, offset: result.Offset, isPairable: allocation.IsClaim, hasKnownEngine: d.host.IsKnownEngine(call.caller)})
+		d.pairs.recordIPv4(call.PoolID, ipv4Request{id: allocation.ID, offset: result.Offset, isClaim: allocation.IsClaim, hasKnownEngine: d.host.IsKnownEngine(call.caller)})
 	}
 	d.releases.expectRelease(result.Offset, allocation.ID)
 	d.releases.originByOffset.Store(result.Offset, allocationOrigin{allocation.ID, call.PoolID, allocation.IsClaim})

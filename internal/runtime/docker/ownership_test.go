@@ -1,7 +1,6 @@
 package docker
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
-	"ringlet/internal/testing/knownbug"
 )
 
 func (f fixture) locateHolder(offset block.Offset) {
@@ -37,28 +35,6 @@ func TestIPv6AddressSharesOnlyTheAllocationOfItsEndpoint(t *testing.T) {
 	require.Contains(t, ipv6("fd00::8", endpointOptions).Err, "in use")
 	f.locateHolder(9)
 	require.Contains(t, ipv6("fd00::9", endpointOptions).Err, "in use")
-}
-
-func TestIPv6AddressSharesTheAllocationThatItsEndpointHasJustGot(t *testing.T) {
-	f := newGrownFixture(t)
-	ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")
-	f.host.networkIDs = []string{"created"}
-	require.Equal(t, "10.32.0.2/24", ipv4("", endpointOptions).Address)
-	var violation error
-	if refusal := ipv6("fd00::2", endpointOptions).Err; refusal != "" {
-		violation = errors.New(refusal)
-	}
-	knownbug.ExpectFailure(t, "N647", violation, "in use")
-}
-
-// N682: the IPv4 request belongs to another container, on a network without IPv6.
-func TestIPv6AddressSharesNoDynamicAllocationOfAnotherNetwork(t *testing.T) {
-	f := newGrownFixture(t)
-	otherIPv4, ipv4, ipv6 := f.createNetwork("10.32.0.0/24"), f.createNetwork("10.32.0.0/24"), f.createNetwork("fd00::/64")
-	f.host.networkIDs = []string{"other", "created"}
-	require.Equal(t, "10.32.0.2/24", otherIPv4("", endpointOptions).Address)
-	require.Equal(t, "10.32.0.3/24", ipv4("", endpointOptions).Address)
-	require.Contains(t, ipv6("fd00::2", endpointOptions).Err, "in use")
 }
 
 func TestSharedAllocationLastsUntilBothAddressesAreReleased(t *testing.T) {

@@ -18,7 +18,7 @@ const maxSharedPoolRequestCount = 16
 // pairState relates an IPv6 request to the IPv4 request of its endpoint. Docker creates one
 // endpoint of a network at a time, IPv4 first, so that is the latest one of some IPv4 pool.
 //
-// An --ip6 may use the allocation of that --ip if it has the same offset. Docker does not say
+// An --ip6 may use the allocation of that request if it has the same offset. Docker does not say
 // which pools form one network, so a shared allocation lasts until both addresses are released.
 type pairState struct {
 	mutex sync.Mutex
@@ -28,9 +28,9 @@ type pairState struct {
 }
 
 type ipv4Request struct {
-	id                         string
-	offset                     block.Offset
-	isPairable, hasKnownEngine bool
+	id                      string
+	offset                  block.Offset
+	isClaim, hasKnownEngine bool
 }
 
 type sharedAllocation struct {
@@ -73,17 +73,51 @@ func (r ipv4Request) findStarting(host Host) (_ allocator.Allocation, isStarting
 	return holders[0], !holders[0].Namespace.IsKnown()
 }
 
-// consumeIPv4Claim reports whether an --ip6 at offset shares the allocation of its --ip.
-func (s *pairState) consumeIPv4Claim(offset block.Offset, host Host) bool {
+// consumeIPv4Request reports whether the --ip6 of claim shares the allocation of an IPv4 request.
+func (s *pairState) consumeIPv4Request(claim request.Allocation, host Host) bool {
 	for _, latest := range s.listLatest() {
-		if latest.offset != offset || !latest.isPairable {
+		if latest.offset != claim.Offset {
 			continue
 		}
-		if _, isStarting := latest.findStarting(host); isStarting {
-			return s.shareAllocation(latest)
+		holder, isStarting := latest.findStarting(host)
+		if !isStarting {
+			continue
 		}
+		if !latest.isClaim {
+			if !latest.hasKnownEngine || !s.isSameContainer(holder, claim, host) {
+				return false
+			}
+			// The repeated request pins the address, as any other --ip6 does.
+			claim.ID, claim.Attributes = holder.ID, holder.Attributes
+			if _, err := host.Allocate(claim); err != nil {
+				return false
+			}
+		}
+		return s.shareAllocation(latest)
 	}
 	return false
+}
+
+// isSameContainer reports whether holder, the allocation of a latest IPv4 request, certainly belongs to the container of claim.
+// Without a name, that holds if the endpoint must have made an IPv4 request, and no other request can be its own.
+func (s *pairState) isSameContainer(holder allocator.Allocation, claim request.Allocation, host Host) bool {
+	if holder.Pool != claim.Pool || !host.IsKnownEngine(claim.Caller) {
+		return false
+	}
+	if claim.Name != "" {
+		return holder.Name == claim.Name
+	}
+	for _, other := range s.listLatest() {
+		if _, isStarting := other.findStarting(host); isStarting && other.id != holder.ID {
+			if isConfigured, err := host.IsConfigured(other.offset); err != nil || !isConfigured {
+				return false
+			}
+		}
+	}
+	networks, err := host.ListSubnets()
+	return err == nil && !slices.ContainsFunc(networks, func(subnets []netip.Prefix) bool {
+		return len(subnets) > 0 && !slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Addr().Is4() })
+	})
 }
 
 func (s *pairState) shareAllocation(claim ipv4Request) (isFirst bool) {

@@ -111,7 +111,7 @@ func (h *Host) IsDurable() bool { return h.synced.Load() == h.appended.Load() }
 func (h *Host) Allocate(requested request.Allocation) (result request.Result, err error) {
 	result.Allocation, err = h.allocator.Allocate(allocator.Request{
 		ID: requested.ID, Pool: requested.Pool, IsClaim: requested.IsClaim, Offset: requested.Offset, Allowed: requested.Allowed,
-		Name: requested.Name, Network: requested.Network,
+		Name: requested.Name, Network: requested.Network, IsStatic: requested.IsClaim && !requested.IsConfigured,
 	})
 	result.Allocation = h.allocator.SetAttributes(result.Allocation, requested.Attributes)
 	return result, cmp.Or(err, h.Sync(result.Sequence))
