@@ -72,8 +72,9 @@ func TestKeygenOnAMemberWritesNoToken(t *testing.T) {
 }
 
 // checkTokenAfterRotation takes a stopped host. A configuration tool copies only the line of a
-// new key, and installs the file of keygen when it provisions the host again.
-func checkTokenAfterRotation(t *testing.T, host *daemontest.Host, dataDirectory string) error {
+// new key, and installs the file of keygen when it provisions the host again. It returns an
+// error if init then founds a cluster, after the loss of the state and of the files that match lostPattern.
+func checkTokenAfterRotation(t *testing.T, host *daemontest.Host, dataDirectory, lostPattern string) error {
 	path := filepath.Join(t.TempDir(), "new.key")
 	runOnHost(t, host, 0, "keygen", path, "--data-dir", dataDirectory)
 	keys, err := clusterkey.ReadFile(path)
@@ -82,9 +83,15 @@ func checkTokenAfterRotation(t *testing.T, host *daemontest.Host, dataDirectory 
 	host.Start().WaitUntilServing()
 	host.Stop()
 	require.NoError(t, os.Rename(path, host.Config.KeyFile))
-	if len(clusterkey.FindTokens(host.Config.KeyFile)) > 0 {
+	lostPaths, err := filepath.Glob(filepath.Join(host.Config.Storage.LocationDirectory, lostPattern))
+	require.NoError(t, err)
+	for _, lostPath := range append(lostPaths, host.Config.Storage.DataDirectory, host.Config.Storage.RuntimeDirectory) {
+		require.NoError(t, os.RemoveAll(lostPath))
+	}
+	if _, err = client.Post[api.InitResult](t.Context(), host.Start().Client, api.InitPath, nil); err == nil {
 		return errors.New("the key of a founded cluster has a valid founding token")
 	}
+	require.ErrorContains(t, err, "no waiting host has the founding token")
 	return nil
 }
 
@@ -96,7 +103,7 @@ func TestRotationLeavesNoTokenOfAKeygenBesideAStoppedDaemon(t *testing.T) {
 	runOnHost(t, host, 0, "keygen", path, "--data-dir", host.Config.Storage.DataDirectory)
 	require.NotEmpty(t, clusterkey.FindTokens(path), "a waiting host has no cluster")
 	host.Start().InitCluster().Stop()
-	require.NoError(t, checkTokenAfterRotation(t, host, host.Config.Storage.DataDirectory))
+	require.NoError(t, checkTokenAfterRotation(t, host, host.Config.Storage.DataDirectory, "ringlet-*"))
 }
 
 // The empty directory stands for a machine that joins only after keygen.
@@ -104,5 +111,12 @@ func TestRotationLeavesNoTokenOfAKeygenWithoutAState(t *testing.T) {
 	t.Parallel()
 	host := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start().InitCluster()
 	host.Stop()
-	knownbug.ExpectFailure(t, "N438", checkTokenAfterRotation(t, host, t.TempDir()), "has a valid founding token")
+	require.NoError(t, checkTokenAfterRotation(t, host, t.TempDir(), "ringlet-location-*"))
+}
+
+func TestRotationLeavesNoTokenAfterTheLossOfTheLocationDirectory(t *testing.T) {
+	t.Parallel()
+	host := daemontest.NewHost(t, "a-1", "10.32.0.0/24").Start().InitCluster()
+	host.Stop()
+	knownbug.ExpectFailure(t, "N438", checkTokenAfterRotation(t, host, t.TempDir(), "ringlet-*"), "has a valid founding token")
 }

@@ -19,7 +19,9 @@ const (
 	// tokenComment precedes the token's absolute path in a new key file, so that a copy of the key file
 	// on the same machine leads to the same token.
 	tokenComment = "# Founding token: "
-	tokenHeader  = "# Permits one `ringlet init`. The daemon deletes this file. Never provision hosts with it.\n"
+	// usedKeyPrefix precedes a key's fingerprint in the name of the empty file that RecordUsedKeys creates.
+	usedKeyPrefix = "ringlet-used-key-"
+	tokenHeader   = "# Permits one `ringlet init`. The daemon deletes this file. Never provision hosts with it.\n"
 )
 
 // CreateFileWithToken is CreateFile for a key that has founded no cluster. It also writes the founding token.
@@ -48,17 +50,58 @@ func (keys Keyring) CreateFileWithToken(path string) error {
 // FindTokens returns the paths of the readable founding tokens of the keys in the file at keyPath.
 // A token is beside that file, or at the path that the file names.
 func FindTokens(keyPath string) []string {
+	keys, namedPaths := readTokenPaths(keyPath)
+	return filterTokens(append([]string{keyPath + TokenSuffix}, namedPaths...), keys)
+}
+
+// HasValidToken reports whether FindTokens returns a token, other than one in another path for a key that is recorded in recordDirectory.
+func HasValidToken(keyPath, recordDirectory string) bool {
+	keys, namedPaths := readTokenPaths(keyPath)
+	unusedKeys := slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return isRecorded(key, recordDirectory) })
+	return len(filterTokens([]string{keyPath + TokenSuffix}, keys))+len(filterTokens(namedPaths, unusedKeys)) > 0
+}
+
+// RecordUsedKeys records in recordDirectory that the keys in the file at keyPath belong to a cluster, unless that file names
+// its token. DeleteTokens misses a token that only another copy of the file names. The records are not synced: each start repeats them.
+// A missing recordDirectory is no error, because a state on a tmpfs has none.
+func RecordUsedKeys(keyPath, recordDirectory string) error {
+	keys, namedPaths := readTokenPaths(keyPath)
+	for _, key := range keys {
+		if len(namedPaths) < len(keys) && !isRecorded(key, recordDirectory) {
+			if err := os.WriteFile(getRecordPath(key, recordDirectory), nil, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("record a used key: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+func getRecordPath(key Key, recordDirectory string) string {
+	return filepath.Join(recordDirectory, usedKeyPrefix+key.Fingerprint())
+}
+
+func isRecorded(key Key, recordDirectory string) bool {
+	_, err := os.Stat(getRecordPath(key, recordDirectory))
+	return err == nil
+}
+
+// readTokenPaths returns the keys in the file at keyPath and the paths in its tokenComment lines, or nothing if it is unreadable.
+func readTokenPaths(keyPath string) (keys Keyring, paths []string) {
 	content, err := readContent(keyPath)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	keys, _ := ParseFile(content, keyPath)
-	paths := []string{keyPath + TokenSuffix}
+	keys, _ = ParseFile(content, keyPath)
 	for line := range strings.Lines(string(content)) {
 		if path, found := strings.CutPrefix(line, tokenComment); found {
 			paths = append(paths, strings.TrimSpace(path))
 		}
 	}
+	return keys, paths
+}
+
+// filterTokens returns those of paths that hold the token of one of keys.
+func filterTokens(paths []string, keys Keyring) []string {
 	return slices.DeleteFunc(paths, func(path string) bool {
 		token, _ := readContent(path)
 		words := strings.Fields(string(token))

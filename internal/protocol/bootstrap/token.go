@@ -11,6 +11,8 @@ type Token interface {
 	IsPresent() bool
 	// Delete removes the token once the log is durable up to its barrier.
 	Delete()
+	// RecordUse invalidates the tokens of the current keys that the host cannot find now.
+	RecordUse()
 }
 
 // SetToken gives the host a token. It must precede Start.
@@ -21,10 +23,14 @@ func (f *Founder) hasToken() bool { return f.token != nil && f.token.IsPresent()
 // DeleteUsedToken runs on every host that has a cluster, whichever host has founded it.
 // A new key may have a token too, so the daemon calls it after each reload of the keys.
 func (f *Founder) DeleteUsedToken() {
-	if f.replica.Genesis() != nil && f.hasToken() {
+	if f.replica.Genesis() == nil || f.token == nil {
+		return
+	}
+	if f.token.IsPresent() {
 		f.environment.Log.RaiseBarrier()
 		f.token.Delete()
 	}
+	f.token.RecordUse()
 }
 
 func newMissingTokenError() error {

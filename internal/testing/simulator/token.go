@@ -5,3 +5,4 @@ type foundingToken struct{ host *Host }
 
 func (t foundingToken) IsPresent() bool { return !t.host.LacksToken }
 func (t foundingToken) Delete()         { t.host.LacksToken = true }
+func (foundingToken) RecordUse()        {}
