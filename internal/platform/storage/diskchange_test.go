@@ -68,6 +68,9 @@ func TestStateOnAnUnseenDiskContinuesOnlyAfterABtrfsReplace(t *testing.T) {
 		"copy of a replacement":   {"\nreplaced-at=7", "\nreplaced-at=7", StateArchived},
 		"canceled replacement":    {"\nreplaced-at=7", "\nreplaced-at=0", StateArchived},
 		"recorded without a time": {"", "\nreplaced-at=7", StateArchived},
+		"removal":                 {"\nreplaced-at=0\nlowest-device=9", "\nreplaced-at=0\nlowest-device=10", IntactWithoutMirror},
+		"copy after a removal":    {"\nreplaced-at=0\nlowest-device=2", "\nreplaced-at=0\nlowest-device=2", StateArchived},
+		"recorded without an ID":  {"\nreplaced-at=0", "\nreplaced-at=0\nlowest-device=2", StateArchived},
 		"unreadable time":         {"\nreplaced-at=7", "", StateArchived},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -15,9 +16,13 @@ import (
 // Such a disk can be added or removed while the filesystem is mounted.
 const MemberPrefix = "member/"
 
-// ReplacementPrefix begins a last line with the Unix time at which the filesystem's latest `btrfs replace` has
+// ReplacementPrefix begins a line after the serials, with the Unix time at which the filesystem's latest `btrfs replace` has
 // finished, or 0. The filesystem stores that time, so it outlasts a power loss, and a block-level copy keeps it.
 const ReplacementPrefix = "\nreplaced-at="
+
+// LowestDevicePrefix begins a line after that of ReplacementPrefix, with the lowest device ID of the
+// filesystem. Only `btrfs device remove` raises it, and a block-level copy keeps it.
+const LowestDevicePrefix = "\nlowest-device="
 
 // serialAttributes are the sysfs attributes of virtio, of NVMe and of SCSI disks.
 var serialAttributes = []string{"serial", "device/serial", "device/wwid"}
@@ -31,7 +36,9 @@ func (OS) ReadDiskSerial(directory string) string {
 	btrfsUUID := readBtrfsUUID(directory)
 	serial := readSysfsSerial("/sys", status.Dev, btrfsUUID)
 	if serial != "" && btrfsUUID != "" {
-		serial += describeBtrfsReplacement(directory)
+		if replacement := describeBtrfsReplacement(directory); replacement != "" {
+			serial += replacement + describeLowestDevice("/sys", btrfsUUID)
+		}
 	}
 	return serial
 }
@@ -113,6 +120,22 @@ func describeBtrfsReplacement(directory string) string {
 		arguments.stoppedAt = 0
 	}
 	return fmt.Sprint(ReplacementPrefix, arguments.stoppedAt)
+}
+
+// describeLowestDevice returns the line with LowestDevicePrefix, or "" before Linux 5.6.
+func describeLowestDevice(sysfs, btrfsUUID string) string {
+	devices, _ := os.ReadDir(filepath.Join(sysfs, "fs/btrfs", btrfsUUID, "devinfo"))
+	var ids []uint64
+	for _, device := range devices {
+		// The target of a running `btrfs replace` has the ID 0.
+		if id, _ := strconv.ParseUint(device.Name(), 10, 64); id > 0 {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return ""
+	}
+	return fmt.Sprint(LowestDevicePrefix, slices.Min(ids))
 }
 
 func tryIoctl(directory string, request uintptr, argument unsafe.Pointer) bool {

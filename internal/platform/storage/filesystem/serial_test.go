@@ -40,6 +40,15 @@ func TestDiskSerialFollowsEveryBlockLayer(t *testing.T) {
 	require.Equal(t, "member/serial=volume-2", readSysfsSerial(sysfs, unix.Mkdev(0, 45), "uuid"))
 }
 
+func TestLowestDeviceOmitsTheTargetOfAReplacement(t *testing.T) {
+	sysfs := t.TempDir()
+	require.Empty(t, describeLowestDevice(sysfs, "uuid"))
+	for _, id := range []string{"0", "10", "9"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(sysfs, "fs/btrfs/uuid/devinfo", id), 0o700))
+	}
+	require.Equal(t, LowestDevicePrefix+"9", describeLowestDevice(sysfs, "uuid"))
+}
+
 func TestLockHidesTheDirectoryFromUsersWhoCannotWriteToIt(t *testing.T) {
 	for mode, expected := range map[os.FileMode]os.FileMode{0o755: 0o711, 0o775: 0o771, 0o700: 0o700, 0o777: 0o777} {
 		directory := t.TempDir()

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ringlet/internal/platform/storage/filesystem"
@@ -41,12 +42,12 @@ func (d *Directories) readRecordedSerial(directory string) (string, error) {
 // One disk in common suffices, as in a degraded array. Serials count only if both come from one attribute.
 // If the filesystem shows that it has replaced a disk itself since the record, it returns isReplaced instead.
 func (d *Directories) describeDiskChange(directory string) (reason string, isReplaced bool, err error) {
-	serial, replacedAt, _ := strings.Cut(d.readCurrentSerial(), filesystem.ReplacementPrefix)
+	serial, history, _ := strings.Cut(d.readCurrentSerial(), filesystem.ReplacementPrefix)
 	if serial == "" {
 		return "", false, nil
 	}
 	recorded, err := d.readRecordedSerial(directory)
-	recorded, previousReplacedAt, _ := strings.Cut(recorded, filesystem.ReplacementPrefix)
+	recorded, previousHistory, _ := strings.Cut(recorded, filesystem.ReplacementPrefix)
 	recordedLines, isComparable := strings.Split(recorded, "\n"), false
 	for line := range strings.SplitSeq(serial, "\n") {
 		if slices.Contains(recordedLines, line) {
@@ -58,11 +59,20 @@ func (d *Directories) describeDiskChange(directory string) (reason string, isRep
 	if !isComparable {
 		return "", false, err
 	}
-	if previousReplacedAt != "" && !slices.Contains([]string{"", "0", previousReplacedAt}, replacedAt) {
+	if hasReplacedDisk(previousHistory, history) {
 		return "", true, nil
 	}
 	return fmt.Sprintf("the state was written on the disk with %s, but this disk has %s",
 		strings.Join(recordedLines, ", "), strings.ReplaceAll(serial, "\n", ", ")), false, nil
+}
+
+// hasReplacedDisk reports whether Btrfs has replaced or removed a disk between two serials, given their text after ReplacementPrefix.
+func hasReplacedDisk(previous, current string) bool {
+	previousReplacedAt, previousDevice, _ := strings.Cut(previous, filesystem.LowestDevicePrefix)
+	replacedAt, device, _ := strings.Cut(current, filesystem.LowestDevicePrefix)
+	previousID, _ := strconv.ParseUint(previousDevice, 10, 64)
+	id, _ := strconv.ParseUint(device, 10, 64)
+	return (previousReplacedAt != "" && !slices.Contains([]string{"", "0", previousReplacedAt}, replacedAt)) || (previousID != 0 && id > previousID)
 }
 
 // HasLocationChanged reports whether the data directory is another one, or on other disks, than when the state
