@@ -34,6 +34,8 @@ type link struct {
 	tunnelRemote netip.Addr
 	// sentCount is tx_packets, unless the request has filtered the statistics. A tap counts a frame when its process reads it.
 	sentCount uint32
+	// promiscuity counts the users of the promiscuous mode.
+	promiscuity uint32
 }
 
 // tunnelRemoteAttributes holds, by kind, the attributes of IFLA_INFO_DATA with the remote address.
@@ -54,6 +56,7 @@ func parseLinkMessage(message rtnetlink.Attributes) link {
 	}
 	copy(parsed.hardwareAddress[:], attributes.Find(unix.IFLA_ADDRESS))
 	parsed.hasCarrier = bytes.Equal(attributes.Find(unix.IFLA_CARRIER), []byte{1})
+	parsed.promiscuity = attributes.FindUint32(unix.IFLA_PROMISCUITY)
 	parsed.sentCount = attributes.Find(unix.IFLA_STATS).GetUint32(1)
 	for _, attribute := range tunnelRemoteAttributes[parsed.kind] {
 		if remote := attributes.Find(unix.IFLA_LINKINFO).Find(unix.IFLA_INFO_DATA).FindAddress(attribute); remote.IsGlobalUnicast() {

@@ -21,7 +21,7 @@ func parseFilterEntry(message rtnetlink.Attributes) (address [6]byte) {
 
 // HasHiddenMacvlan reports whether an interface of the caller's namespace accepts frames for a hardware address that no
 // indexed namespace has. A macvlan interface that is up adds its address to its parent's filter, from any namespace.
-// What it cannot read counts as absent.
+// hasHiddenUpperLink covers those that do not. What it cannot read counts as absent.
 func (s *Scanner) HasHiddenMacvlan() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -48,5 +48,5 @@ func (s *Scanner) HasHiddenMacvlan() bool {
 	for _, entry := range s.index.byID {
 		removeKnown(entry, "macvlan")
 	}
-	return len(isUnknown) > 0
+	return len(isUnknown) > 0 || s.hasHiddenUpperLink()
 }
