@@ -120,6 +120,20 @@ func TestDockerIPv6AddressIsThePartnerOfADynamicAddress(t *testing.T) {
 	})
 }
 
+// N414: the test's own request stands for a second engine, whose allocations have no name.
+func TestReservedAuxiliaryAddressOfAnUnnamedContainerIsRefused(t *testing.T) {
+	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
+		host := startDockerHost(t, fleetBlock)
+		_, address := host.requestDockerAddress(fleetBlock, "")
+		runCommand(t, "sh", "-ec", `ip netns add pod; ip link add pod up type veth peer name eth0 netns pod
+			ip -n pod link set eth0 up; ip -n pod address add `+address+`/12 dev eth0`)
+		host.runRinglet("reserve", address)
+		output, err := newCommand("docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--aux-address", "router="+address, "pods").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "in use")
+	})
+}
+
 func TestDockerNetworkUsesItsSecondSubnet(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startDockerHost(t, "10.32.0.0/30")

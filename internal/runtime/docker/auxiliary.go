@@ -74,10 +74,17 @@ func (h *LocalHost) checkReservedUnused(plan *block.Plan, address netip.Addr) er
 	}
 	// A local Docker allocation that collection has not named can be the auxiliary address of an earlier network.
 	isUnnamedLocal := (current.Name == "" || current.Name == gc.OtherEngineName) && container.IsDockerID(current.AllocationID) && current.Owner.Name == h.Name
-	if isHeldByContainer(current.AllocationID, current.Name) && !isUnnamedLocal {
+	if isHeldByContainer(current.AllocationID, current.Name) && (!isUnnamedLocal || h.isInContainer(plan, address)) {
 		return fmt.Errorf("%w: %q on %s holds %s", allocator.ErrAddressInUse, current.AllocationID, current.Owner, address)
 	}
 	return nil
+}
+
+// isInContainer reports whether a new scan finds address in another namespace than the host's.
+func (h *LocalHost) isInContainer(plan *block.Plan, address netip.Addr) bool {
+	offset, _ := plan.ToOffset(address)
+	scan, _ := h.Scan() // A failed scan finds nothing.
+	return slices.ContainsFunc(scan.Configured[offset], func(holder allocator.Namespace) bool { return holder.IsKnown() && !holder.Matches(scan.Host) })
 }
 
 // runOptionalCheck returns the result of a check of a reserved address, or the zero value if it has stopped waiting.
