@@ -40,8 +40,6 @@ type Feature Version
 const (
 	// FeatureEndedReservations lists in the address plan the nested reservations that have ended.
 	FeatureEndedReservations = Feature(Version5)
-	// FeatureLoggedClaims makes a host log a static request for another host's address before it asks that host.
-	FeatureLoggedClaims = Feature(Version5)
 	// FeatureRecordedCounts records the change count of a suspended member in its row, instead of relaying it to the fleet.
 	FeatureRecordedCounts = Feature(Version5)
 	// FeaturePools lists named pools in the address plan, and logs the pool of each allocation.
