@@ -25,3 +25,13 @@ On a host with an open tap interface, such a scan takes 150 ms longer, as does e
 ## Guests with only IPv6
 
 In a cluster with an IPv6 prefix, the scan also sends a neighbor solicitation for each probed address's partner (`TestReleasedAddressOfAGuestWithOnlyIPv6StaysGated`). Its source is a fixed link-local address: the unspecified one would fail the duplicate address detection of a guest that is starting. That doubles the probes on a host with a tap.
+
+## A tap in another namespace
+
+An attempt also probed through each veth interface of the host whose other namespace has an open tap. It passed the expected failure, and was discarded for three reasons, measured with 250 namespaces on one core, three times each:
+
+- Finding those taps takes a dump of links in every namespace, under the kernel's RTNL mutex. On a host without any tap, each scan with a probe took 22 to 33 ms instead of under 0.01 ms. A static restart waits for such a scan.
+- One container with a tap, as with a VPN, raised that to 258 to 355 ms.
+- A veth interface counts every probe as read. A tap that nobody read appeared as a running guest without the address, so a paused guest would still lose it.
+
+A guest behind macvtap or a passed-through card was not tried. The host sees no frame of the latter.

@@ -46,4 +46,10 @@ A real daemon started beside 2 million descriptors and a namespace that only a l
 
 **Cost.** On a host with such an address, a container can again delay the first allocation after a start. A filter entry of another origin, such as a manual `bridge fdb add ... self`, has the same effect. If the search takes under 200 ms, nothing is read.
 
-**Still open.** An ipvlan interface shares its parent's hardware address, and a macvlan interface that is down adds none. A model that tested this fix also got the duplicate with a macvlan interface in `passthru` mode, and with one on a VXLAN parent. No fix was tried for those two. The test machine has no ipvlan, so we could not look for another trace. `listns` is the complete fix, and still returned `ENOSYS` there.
+## Macvlan interfaces without a filter entry
+
+A model that tested that fix got the duplicate with a macvlan interface in `passthru` mode, and with one on a VXLAN parent, whose filter the kernel does not list. But each interface that is up joins 224.0.0.1, and so adds a reference to that multicast address of its parent, which `/proc/net/dev_mcast` counts. The scan now also fails if a VXLAN or promiscuous interface has more references than its own groups, its lower interfaces and the known upper ones explain (`netns/multicast.go`). `TestMacvlanWithoutAFilterEntryIsHiddenUntilASearchFindsItsNamespace` shows it.
+
+The count is not used on other interfaces, because a network card's driver may hold a reference too (`__dev_mc_sync`; the test machine has no such card). On such a card, a running packet capture has the cost above.
+
+**Still open.** A macvlan interface that is down changed neither the filter, that count nor the promiscuity of its parent. So until the search ends, the daemon has the same inputs with and without it. An ipvlan interface may add a reference, but on a card that equals the driver's, and the test machine has no ipvlan. The same holds for `passthru` with `nopromisc`, or beside another upper interface of a card. `listns` is the complete fix, and still returned `ENOSYS` there.

@@ -29,3 +29,5 @@ If that wait fails, the driver still accepts the address. A cut-off host has the
 **Reserving again after the heal.** The driver now remembers each address that it has accepted without a revision, repeats its request until a voter answers, and then reserves those that the plan lacks (`docker/unconfirmed.go`). If a container has one by then, it logs an error. So the reservation is no longer lost for good, which the expected failure now requires. That also covers an `unreserve` that was decided during the split: a connected host would have reserved the address too. It costs such a host one request every 20 s during the split. A restart of its daemon forgets the addresses.
 
 **Why the rest has no fix.** The address is unreserved from the decision until that renewal. The side with the quorum decides the `unreserve`, and may allocate the address during the split, with the same inputs whether or not the cut-off host has created a network. So only a refusal on every cut-off host prevents the duplicate.
+
+**A restart during the split.** The renewal only shortens that time, and a restart of the daemon still ends it. Rebuilding its list from Docker's networks was not built: Docker does not record whether a voter answered, so every start of the daemon would undo a deliberate `unreserve`.

@@ -24,6 +24,8 @@ The old registration also expired after 5 minutes, so a grant from an owner that
 
 **Second fix.** A grant that arrived over 5 minutes late, in one range with addresses that were not requested, was not pinned. The 5 minutes existed because a needless pin lasted for ever. Now that [pins expire](n247-unreserve-keeps-pins.md), a request counts for as long as a pin does: 24 hours. `TestLateGrantIsPinnedInsideALargerRange` shows it, and the test of the much later refill waits a day instead of 6 minutes. From cluster version 6 the owner also [marks the grant](../pins.md), which is the first option above, so its lateness no longer matters.
 
-**Remainder.** The two log entries need cluster version 5, so a restart still forgets the request while a fleet is at version 4, whose rollback target cannot read them. The expected failure is `TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinnedAtVersion4`. If a round has suspended the owner, its grant is void: the claimant adopts nothing, and the address goes to whichever host takes it over. As before, a pinned address goes to an ordinary start that no reachable host can serve otherwise.
+**Third fix.** The two log entries were written only from cluster version 5, because 4c224661 cannot read them. So at version 4 a restart still forgot the request. That release is no rollback target any more, and 6a547762 reads the entries at any version, so the condition is deleted. The cost is that 4c224661 refuses the log of a host that has made such a request. The test of version 5 now also runs at version 4, where its former expected failure showed the bug.
 
-**Tests.** `TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned`, `TestStaticClaimReachesNoOwnerBeforeItIsDurable` and `TestEveryPrefixOfTheLogPinsOnlyTheAnswersToRequests`. On real daemons, `TestGrantAfterARestartOfItsClaimantWaitsForTheRepeatedRequest` failed 4 of 4 runs without the fix. Its first form passed without it, because packing uses a range of one address last anyway. `TestHostWithAnUnansweredClaimRollsBackAtVersion4` checks the version gate. The mutations `claim-not-logged`, `claim-overtakes-its-log-entry` and `late-grant-not-pinned` each remove one part of the fix.
+**Limits.** If a round has suspended the owner, its grant is void: the claimant adopts nothing, and the address goes to whichever host takes it over. As before, a pinned address goes to an ordinary start that no reachable host can serve otherwise.
+
+**Tests.** `TestAddressThatIsGrantedAfterItsClaimantHasRestartedIsPinned`, `TestStaticClaimReachesNoOwnerBeforeItIsDurable` and `TestEveryPrefixOfTheLogPinsOnlyTheAnswersToRequests`. On real daemons, `TestGrantAfterARestartOfItsClaimantWaitsForTheRepeatedRequest` failed 4 of 4 runs without the fix. Its first form passed without it, because packing uses a range of one address last anyway. `TestHostWithAnUnansweredClaimRollsBackAtVersion4` rolls back to 6a547762 with such an entry; it used to roll back to 4c224661. The mutations `claim-not-logged`, `claim-overtakes-its-log-entry` and `late-grant-not-pinned` each remove one part of the fix.

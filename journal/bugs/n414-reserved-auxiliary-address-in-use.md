@@ -17,3 +17,5 @@ The first version also refused a local Docker allocation without a name or from 
 **Cost.** One lookup per reserved address of a new network.
 
 **Narrowed.** For 30 s after any unanswered check, the driver skipped the lookup even if the owner was reachable. It now always asks, and waits up to 0.5 s in that time (`TestSilentOwnerOfOneAuxiliaryAddressHidesNoContainerOfAnother`). A cut-off host spends that on each reserved address.
+
+**An unnamed local container.** The driver now scans before it accepts the address of such an allocation, and refuses if another namespace than the host's has it. An auxiliary address is on no such interface. `TestReservedAuxiliaryAddressOfAnUnnamedContainerIsRefused` shows it with a real dockerd. That costs one scan, only in this case. Between the driver's reply and Docker's configuration of the interface, or with a restricted scan, the allocation still equals an auxiliary address: the calls were equal, and no interface shows it.

@@ -12,6 +12,8 @@
 
 **Third fix.** A member whose daemon is stopped still has its state. `keygen` reads that too, in the configured `data-dir`, and writes no token if it has a cluster. A machine with the state of an abandoned cluster therefore needs `reset` before `keygen`, or `init --without-token`.
 
-**What remains.** `keygen` on a machine that has not joined yet sees what it sees before a first installation, so it writes a token. It stays valid if that machine later joins with only the key's line, and then loses its state as it gets the original file. The runbook therefore still says to delete one.
+**Fourth fix.** `keygen` on a machine that has not joined yet sees what it sees before a first installation, so it writes a token. That stayed valid if the machine later joined with only the key's line, and then lost its state as it got the original file. A member whose key file does not name a token for each key now creates an empty file per key in `location-dir`. A token in another path than `KEY_FILE.token` is void for such a key. That costs one file per key, without a sync, and one `stat` per key at each start and reload.
 
-**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey`, `TestKeygenOnAMemberWritesNoToken` and `TestRotationLeavesNoTokenOfAKeygenBesideAStoppedDaemon`. `TestRotationLeavesNoTokenOfAKeygenWithoutAState` is the expected failure of what remains.
+**Why the rest has no fix.** If the machine also loses `location-dir`, but keeps the token and the file of `keygen`, it has no file that the daemon has written. Its files are then those of a first installation by `keygen` and a copy, on which `init` must succeed. The runbook therefore still says to delete the token.
+
+**Tests.** `TestReloadDeletesTheTokenOfAProvisionedKey`, `TestKeygenOnAMemberWritesNoToken` and `TestRotationLeavesNoTokenOfAKeygenBesideAStoppedDaemon`. `TestRotationLeavesNoTokenOfAKeygenWithoutAState` was an expected failure. Its helper now runs `init` after the loss, instead of looking for the file. `TestRotationLeavesNoTokenAfterTheLossOfTheLocationDirectory` is the expected failure of what remains.

@@ -30,7 +30,7 @@ The link's check also bounded the memory for the epochs that a peer has named. A
 | After each new domain, a voter searched all domains for its neighbors, once for each domain in which it votes. | 35% of a voter's time; joins took over 25 s from 960 domains on. | It searches only that site's domains. |
 | Each message of a round named the epochs of all domains in which its sender votes. | A restart of the six hosts caused a round in every domain, and their rings still differed after 30 s. | It names only its own domain and the sender's site. The simulator's check of causality had never required more. |
 
-The tester's script waits for a site to be refused, which retired sites no longer cause at version 6. A copy founds the cluster at version 5, passes 1,024 domains, raises the version and adds 48 sites. It passed in the last of five runs, the only one on the final code. Its restart of the six hosts still saturated two cores, and five of six static requests in the next 14 s were refused.
+The tester's script waits for a site to be refused, which retired sites no longer cause at version 6. A copy founds the cluster at version 5, passes 1,024 domains, raises the version and adds 48 sites. It passed in the last of five runs, the only one on the final code. Its restart of the six hosts still saturated two cores, and five of six static requests in the next 14 s were refused: that is [N696](n696-rounds-of-retired-sites.md).
 
 **Tests.** `replica/domainlimit_test.go` merges from both sides at versions 5 and 6. `TestSiteBeyondTheLimitGetsNoDomainAndAnExplanation` covers the founder, and `pullstate_test.go` the link.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestIPv6AddressSharesNoDynamicAllocationOfAnotherNetwork`, which fails with it.
 
-**Cost.** N647 is open again.
+**Cost.** N647 was open again, until its second fix.
