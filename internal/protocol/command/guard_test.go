@@ -32,6 +32,10 @@ func TestReclaimGuardsEverySpellingOfAnIdentity(t *testing.T) {
 	require.NoError(t, operator.Reclaim(true, destroyedID).Wait().Err, "no interface has an address of this identity")
 }
 
+func getFirstOwned(host *simulator.Host) block.Offset {
+	return host.Node.Allocator.CopySpace().Owned.Minimum()
+}
+
 func TestReclaimGuardsAHostWithManyUnprotectedAddresses(t *testing.T) {
 	for _, test := range []struct {
 		cidr           string
@@ -40,7 +44,6 @@ func TestReclaimGuardsAHostWithManyUnprotectedAddresses(t *testing.T) {
 	}{{"10.32.0.0/18", 1024, advice.CauseAddressConfigured}, {"10.32.0.0/13", 1 << 16, advice.CauseScanIncomplete}} {
 		cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: test.cidr}, 5)
 		hosts := slices.Clone(sites[0])
-		getFirstOwned := func(host *simulator.Host) block.Offset { return host.Node.Allocator.CopySpace().Owned.Minimum() }
 		slices.SortFunc(hosts, func(left, right *simulator.Host) int { return cmp.Compare(getFirstOwned(left), getFirstOwned(right)) })
 		holder, unrelatedOffset, targetOffset := hosts[0], getFirstOwned(hosts[3]), getFirstOwned(hosts[4])
 		destroyedIDs := simulator.DestroyHosts(hosts[3:]...)
@@ -53,6 +56,29 @@ func TestReclaimGuardsAHostWithManyUnprotectedAddresses(t *testing.T) {
 		dropMessages(cluster, messaging.KindNotice)
 		holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "inherited", Offset: targetOffset})
 		requireRefusal(t, hosts[1].Reclaim(true, destroyedIDs[1]).Wait().Err, test.expected, holder.Config.Name)
+	}
+}
+
+// The holder's notice causes a round that lists its addresses, so the guard accepts the reclaim.
+func TestReclaimFreesNoListedAddressOfAHostWithManyUnprotectedAddresses(t *testing.T) {
+	const unrelatedCount = 1024
+	cluster, sites := simulator.NewBootstrapped(t, simulator.Options{CIDR: "10.32.0.0/18"}, 5)
+	hosts := slices.Clone(sites[0])
+	slices.SortFunc(hosts, func(left, right *simulator.Host) int { return cmp.Compare(getFirstOwned(left), getFirstOwned(right)) })
+	holder, unrelatedOffset, targetOffset := hosts[0], getFirstOwned(hosts[3]), getFirstOwned(hosts[4])
+	destroyedIDs := simulator.DestroyHosts(hosts[3:]...)
+	cluster.RunFor(30 * time.Second)
+	holder.Kernel.Configured.AddSpan(block.NewSpan(unrelatedOffset, unrelatedOffset+unrelatedCount))
+	holder.ExcludeFromLedger()
+	holder.Node.Allocator.InheritAllocation(allocator.Allocation{ID: "inherited", Offset: targetOffset})
+	require.NoError(t, hosts[1].Reclaim(true, destroyedIDs[1]).Wait().Err)
+	// The other destroyed host blocks the takeover, and its reclaim needs the end of the unrelated addresses.
+	holder.Kernel.Configured.Clear()
+	require.NoError(t, hosts[1].Reclaim(true, destroyedIDs...).Wait().Err)
+	cluster.RunFor(time.Minute)
+	require.NoError(t, hosts[1].Claim(targetOffset+1).Wait().Err)
+	for _, other := range hosts[1:3] {
+		require.Error(t, other.Claim(targetOffset).Wait().Err)
 	}
 }
 
