@@ -109,9 +109,15 @@ func TestAddressesJustReleasedInAnotherSpokeAreFoundByTheFirstFlood(t *testing.T
 // The donor's voters are in three sites, so each export needs two round trips unless the donor is its own relay.
 func TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(32) {
+	t.Run("40 ms", func(t *testing.T) { drainSpokeAfterExportTimeout(t, 40*time.Millisecond, 100) })
+	t.Run("50 ms", func(t *testing.T) { drainSpokeAfterExportTimeout(t, 50*time.Millisecond, 32) })
+}
+
+func drainSpokeAfterExportTimeout(t *testing.T, interSiteDelay time.Duration, seedCount uint64) {
+	t.Parallel()
+	for seed := range seedCount {
 		cluster := simulator.NewForTest(t, simulator.Options{
-			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: 50 * time.Millisecond,
+			Seed: seed, CIDR: "10.32.0.0/25", FoundingVersion: replica.Version4, InterSiteDelay: interSiteDelay,
 		})
 		hubHosts, recipient, donor := cluster.AddHosts("a", 1), cluster.AddHost("b"), cluster.AddHost("c")
 		cluster.Bootstrap()
