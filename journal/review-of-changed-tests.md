@@ -117,3 +117,103 @@ The simulator's checks of uniqueness and durability are unchanged, and so are th
 The test now requires the existing records everywhere within 2 s, which is stricter, and equal digests within 5 s, **which is weaker**. A first version allowed 10 s; an independent reviewer, a model, rejected that.
 
 ## Fourth review
+
+A model that had written none of these tests reviewed them, and the verdicts are model-labelled. It wrote the restorations, the fix of N693 and the new expected failures, which no second reviewer has checked.
+
+**Method.** Scripts listed every hunk that changes existing code of a test, a checker, the simulator, a model or a tool, from `d25c0967` to `9bce0b70` and from `6a547762` to `9a25f5f0`. The reviewer read all of those, and the later ones up to `40423c75`. For tests that were added after `6a547762`, it read each commit's removed assertions and numbers. It ran the original form of each suspect. It did not read most new tests, new declarations in existing files, or the new models, and ran no model.
+
+| Range | Test names, before and after; gone | Mutations; gone | Checks of the models; gone |
+|---|---|---|---|
+| `d25c0967` to `9bce0b70` | 2,403 and 2,483; 1 | 397 and 407; 0 | 258 and 269; 0 |
+| `6a547762` to `9a25f5f0` | 2,540 and 2,999; 15 | 410 and 495; 0 | 278 and 336; 0 |
+
+Every restored bound is in simulated time. Two weakened tests had hidden a bug: [N693](bugs/n693-dropped-order-limits-the-next.md), which is fixed, and [N694](bugs/n694-paused-host-holds-back-records.md), which is open.
+
+### Tests that had become weaker before `6a547762`
+
+| Commit | Test or checker | Verdict |
+|---|---|---|
+| `2b5e413b` | `TestBurstInAHubLeavesTheDepotsTheirSpace`: 10 free addresses had become 4.2. | **Restored.** The least is 14. |
+| `968f2e99` | The tree's entries into hubs were no longer counted. | **Bounded again,** but not by 1: the root's hub has one, and the other at most 4, the number of their links. It has 3. That is the documented design, and costs copies between hubs. The promise of one link concerns small sites, and is asserted. |
+| `bd7633af` | `--time-every`, and reclaims timed without the ring | Accepted. The default times every record, the report prints the stride, and the final rings are compared whole. A run with a stride proves the 30 s only for its sample. |
+| `82fe3c92` | Reported times omit records without a logged author. | Accepted: the verdict uses all. |
+| `e405a0de` | A joiner reports `serving` later. | Accepted. That is a documented change of the product, bounded by 0.5 s, and the report times the first address from the join. |
+| `3a83116a` | `AllowsSlowRefusals` in the recorded tests | Accepted. On Kubernetes the recorded time includes `kubectl` and the kubelet, and no earlier check was lost. Every schedule of the campaign checks the 2 s, also in pools. |
+| `9128272a` and others | `AllowsLateReplies` | **Removed** from the pools' burst at 0.5% of a core, and from N457's control. After a restart the last start takes 4.5 s, which is now an expected failure of N658. At 0.2% it stays: 7 of 8 seeds reply late, for the same reason. |
+| `a849f8a5` | N175's expected failure was deleted. | **Restored,** with a real chained `portmap`. |
+| `8f89149b` | A heal under load: 1 s had become 3.5 s. | **Restored** for 11 of 12 cases. A whole site that resumes after 9 s takes 1.4 s, and has a limit of 1.5 s. The promises are 3.5 s and 30 s. |
+| | Two hosts: 1 s had become 1.1 s. | **Restored.** |
+| | Paused hosts: 3 s had become 9 s. | **A bug, N694.** The original is its expected failure. |
+| | One pull had become any number. | At most one for each message, and under 100 records instead of 1,000. It makes 20, of 35 records. The promise is that a host fetches only what it lacks. |
+| | A restart: 1 s had become 2 s, after a wait. | **1 s is restored, with and without the wait.** The 400 records hold only with it. Without it the host lacks about 600 more, and pulls 1.1 to 1.6 for each new one, under a limit of 2. |
+| `780306c1`, `e03bfac5` | `TestBurstDuringSplitWaitsForNoPeer`: 3 s had become 5 s. | **Restored.** The slowest of 48 seeds takes 0.13 s. |
+| `1a0881bd` | The campaign connected the depots when a hub shrank. | Restored by N451's fix. It now does so only if the hub is gone or a depot has outgrown the documented third, and decides that without the product's layout. |
+| `585562a9` | The default uptime is 10 s. | Accepted. The three tests run with both uptimes, and the campaign draws both. The other scripted tests still use only a slow boot. |
+| `d4e73a48` | N411 became an expected failure. | Still an open regression, with its test and README line. |
+| `1b0e4c7a` | The campaign reserves shared gateways itself. | Accepted: the manual asks that of an operator, and N488's fix protects an address that moves. |
+| `694ab2f7` | N472's two tests became expected failures. | One passes again. The other is still expected to fail, and its replacement had hidden N693. |
+| `5c148477` | N459's pinned seeds | Fixed, with a trigger that needs no seed. The original workload passed once on seeds 200 to 223. |
+| `2f371215` | K28: 256 seeds | Unchanged, because 1,024 take 5 minutes of a core. They passed once. Two directed tests guard the mechanism. |
+| `5404ae2d` | The preset `pools` fills in 100 s. | Accepted: `pools-burst` keeps the original. Neither was run. |
+| `7d1904cb` | N445 at 0.2% of a core | **Restored:** it passes, now on all 8 seeds instead of 3. |
+| | `TestSharesOfATinyPoolSettle` | As strict. Each export of the pool moves an address, so it counts at least as many, and it still forbids any export for 5 minutes. |
+| `7b2db38a` | Two mutations in unit tests | Both are back in the simulation. |
+| Several | Three mutations that only named tests detect | Accepted. Each was run, and is detected. |
+| `86df1405` and five more | Restored earlier | Confirmed in the diffs. |
+| `e1530bb1`, `f3f385fb` | The port of `agent_test.go` | As strict. The lock's test moved to `supervisor`. |
+
+### From `d25c0967` to `9bce0b70`
+
+Nothing else became weaker. The one lost name is the test of a relay's loop, which `relayloop_test.go` replaces. The checker's new cache of donors has the same results, the oracle of checkpoints is stricter, and the campaign now finishes every change of a pool.
+
+### Since `6a547762`
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `refill/resume_test.go` | N472's test dropped the first order itself, instead of resuming a matchmaker. | **Weaker, and restored.** The original refused 272 starts: N693. |
+| `TestMassFailureCausesFewRepeatedRecords` | It spared the root. | **Restored.** The test of overloaded pulls has a case with the root and one without. |
+| `TestRebalancingContinuesWhileASixthOfTheSiteIsSilent` | A burst became steady starts. | **Restored.** It runs both. |
+| `TestHostOutsideAPoolHasNoMarketOfIt` | Its minute began at the last transfer. | **Restored.** |
+| `TestBurstDrainsAnotherSpokeWhoseExportOnceTimedOut` | 32 seeds at 50 ms, instead of 100 at 40 ms | **Restored.** It runs both. |
+| `TestReclaimGuardsAHostWithManyUnprotectedAddresses` | It drops notices. | **The original workload has a test again.** The reclaim is accepted, and no other host gets the listed address. |
+| N465, N467, N633 | Searches for a failing seed became short lists. | Accepted. They never were passing workloads. Once, 300 seeds of N465, 40 of N467 and 1,000 of N633 passed. |
+| `TestLoadedFleetSendsLittleMoreThanItsWaves` | 2.7 frames a second became 4.7. | **Weaker, by design:** waves are 3.7 times as frequent. No promise limits it, and a saturated fleet still has one a second. |
+| `TestCostOfChangeCountsDoesNotGrowWithTheFleet` | It allows floods. | Weaker by design, as the cost of N41's fix. Their bound does not grow with the fleet. |
+| `spread_test.go` | A paused parent: 1 s became 1.5 s. | Accepted. It followed the waves' interval, before any release. |
+| `countDuringSlowGrant` | The donor releases 5 addresses instead of all. | As strict. The original now fails its own precondition, that the host has no free address. |
+| `TestReleasedPinnedAddressIsFoundWithoutAFlood` | It ignores the set-up's floods. | As strict for the starts that it tests. |
+| `testbed/network/proxy.go` | A delay inside a site, and datagrams | As strict. The rules for streams are unchanged. Datagrams cross the same partitions and thin links, an unknown sender is dropped, and the buffer exceeds the largest datagram. |
+| The checker's `donors.go` and `refusals.go` | Rewritten | Stricter. Each donor that the old rule proved is in `provenCount`, which no later step reduces. A refusal in a pause is no longer skipped. A start that is served after 2 s is counted, but fails no verdict, as before. |
+| `mayHaveLostLines` | A host that has restarted is excused for a record that its log lacks. | Accepted. A late record is still logged and timed, and one that never arrives fails the comparison of the final rings. |
+| `hasLostSiteQuorum` | It weighs a site's domains. | Accepted. It does not ask the verifier, but shares `IsNominalMajority` with it. |
+| `AcceptsConfirmedWitness` | In schedules with drains, the operator asks the verifier under test whether to run `confirm-state`. | **Circular, and kept.** It decides 2 of 1,500 schedules, and excuses no violation of safety. The campaign misses a verifier that accepts no other site. Two named tests detect that change, and one detects a stricter `IsNominalMajority`. |
+| The campaign's other changes | Rest within 5 minutes instead of 30; N218 counted; slow hosts | Stricter. A schedule with slow hosts gets no final identity fault, and one with drains first raises the version (N531). |
+| `isSameWrite` | It ignores the pin after a rollback of the author's disk. | Accepted. No rule of safety reads the pin. |
+| N492's expected failure | | It was a real test of the window. It has since become an assertion. |
+| N664's tests | At most 78 refusals in 160 seeds, and two expected failures | Sound, but the first only guards a rate. One expected failure needs no search. |
+| `original_test.go`, `location_test.go` | Two releases | Stricter. Every assertion is kept for both. |
+| `simulator/savedstate.go` | Moves, copies and missing disks | Stricter. A daemon that would take a new identity stays stopped, and the test of a replaced disk excludes that outcome. |
+| `claims/static_test.go` | Pins last 24 hours. | As strict. N247's original case is its expected failure, and the former rule still runs at version 5. |
+| `replaceddisk_test.go` | N316 requires a confirmation instead of a refusal to open. | As strict: the host returns no address until then. It asserts the marker, and the daemon's tests its effect. |
+| `adoption_test.go` | Shared helpers | Stricter. |
+| `pools/policy_test.go` | One test went with its code. | `TestChartAddsItsSettingsOnlyToRingletsPlugins` and the tests of the pool service replace it. |
+| N567's expected failure | One failing seed is enough, instead of each. | Accepted: it still fails once the bug is gone. |
+| The other lost names | | Renamed, or replaced with the test of a fix. The replays of the seeds of N473, N474, N684 and N687 are gone, and each bug has a directed test. |
+| The product promises less | | A host beside only a minority needs `confirm-state` after a long downtime (K3). Four roles and bindings outlast an uninstallation. A daemon without a durable location record does not serve (N10). |
+
+### Open bugs without an expected failure
+
+A script checked that each ID in the lists of open bugs of `6a547762`, and each later one, is in the README or has a record that names an existing test. The exceptions were N620, whose record names a file of tests, N657, which is a cost, and N102, which has one now. The reviewer then read the records' paragraphs on what remains.
+
+**These 13 now have an expected failure and a README line:** K8, N44, N149, N157, N175, N406, N439, N444, N510, N547, N550, N554 and N617. No fix was tried. Those on real processes passed 20 runs on 2 cores, except N554's, which passed 10 on 3.
+
+| Still without one | Why |
+|---|---|
+| N555's window of 15 µs | No test can stop the kernel between the two requests. |
+| N366's EOF | It occurred once, and has no known trigger. |
+| N530's refused static requests after a restart among 1,000 sites | It needs that many real sites on saturated cores. |
+| A disk that loses synced writes | It has the inputs of N41's test, and shares its README line. |
+| The remainders of N217, N462, N480 and N610 | They are forms of K7, K4, K2 and K3, which have tests. |
+| A DEL just before a power loss, while the daemon starts | Collection should free the address after an hour. That was not run. |
+| Untraced refusals and late starts of earlier large runs | They have no trigger. The traced causes are N178, N564, N658 and N675. |
+| A key holder can forge; the tunnel does not encrypt; a key file may have any mode; an older Docker names no container | No promise covers the first three, and the README states the last. |

@@ -1,6 +1,6 @@
 # N693: a resumed host refused starts after a resuming matchmaker had dropped its order
 
-**Found by.** A model that [reviewed the changed tests](../review-of-changed-tests.md), in the simulator. It was not run on real daemons. The fix of [N472](n472-resumed-host-waits-for-its-matchmakers.md) caused it, so no release has it.
+**Found by.** A model that [reviewed the changed tests](../review-of-changed-tests.md), in the simulator. It has not been shown on real daemons. The fix of [N472](n472-resumed-host-waits-for-its-matchmakers.md) caused it, so no release has it.
 
 **Symptom.** A host resumes together with one of its matchmakers, and has 400 more starts than free addresses. From 180 ms per hop, it refused 36 to 272 of them. Commit 6a547762 served all at 190 ms, and its test required that. That test had been replaced with one that drops the first order itself, which by then was a probe.
 
@@ -20,3 +20,5 @@
 **Test.** `TestResumedHostIsServedAlthoughAResumingMatchmakerDropsItsOrder` has the original workload, and fails without the fix.
 
 **Cost.** A matchmaker that is merely slower than the others may fill the first order too. In the same simulation without a resuming one, the host ended with 616 free addresses instead of 284 at 230 ms per hop, and with as many as before up to 210 ms.
+
+**Real daemons.** `mass-failure` with 113 daemons on 3 cores and 60 ms inside a site ran once with and without the fix on seeds 8 and 5. None refused a start, so they do not show the bug. With the fix, 6.9% and 7.2% of the starts starved, against 5.6% and 6.5%, and there were 926 and 1,262 grants, against 882 and 1,079. Whether the rule applied in those runs was not measured, and single runs do not separate that from noise.
