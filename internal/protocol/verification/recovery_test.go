@@ -198,6 +198,29 @@ func TestRecoveryFinishesOnceEachMachineHasRunOnce(t *testing.T) {
 	require.Equal(t, repaired[0].Config.Name, result.Result.Awaited[0].Name)
 }
 
+// The first machine that is confirmed becomes the second voter of the survivor's new domain.
+func TestRecoveryOfOneSurvivorFinishesAlthoughMachinesNeverRunTogether(t *testing.T) {
+	t.Parallel()
+	cluster, hosts := startCluster(t, 11)
+	survivor, repaired := hosts[0], hosts[1:3]
+	simulator.DestroyHosts(hosts[3:]...)
+	for _, host := range repaired {
+		host.CutPower()
+	}
+	options := simulator.RecoverOptions{ListMachines: cluster.ListMachines, IsForced: true, Timeout: 7 * time.Minute}
+	call := survivor.RecoverWith(options)
+	cluster.RunFor(15 * time.Second)
+	for index := range 6 {
+		runForAMinute(cluster, repaired[index%2])
+	}
+	knownbug.ExpectFailure(t, "N704", call.Wait().Err, simulator.ErrRecoveryIncomplete.Error())
+
+	for _, host := range repaired {
+		rebootAfterLongDowntime(host)
+	}
+	require.NoError(t, survivor.RecoverWith(options).Wait().Err)
+}
+
 // The recipient answers only while it is unconfirmed, and is off again when the image boots.
 func TestEarlierAnswerOfAnUnconfirmedMachineExposesAnImage(t *testing.T) {
 	t.Parallel()
