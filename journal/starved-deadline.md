@@ -22,7 +22,7 @@ For 1.5 s after the resume no core was idle. Hosts without a fault took 55% of t
 | **Wait unless the host knows that it lacks a donor (chosen)** | No refusal in those simulations. It needs no arithmetic on deadlines. |
 | Also wait on a host that is not starved, while donors answer | Not built. After a cut or a lost quorum, matchmakers accept orders from outdated reports for a second and more. So ordinary faults would break the limit of 2 s. |
 | Hold every caller's request | The CNI plugin gives up after 1.95 s, because a paused daemon must not block it. So a caller with a send time gets `grant_pending` and repeats its request, as after a reboot. |
-| Give every caller `grant_pending`, to reply within 2 s | Built and removed. Real daemons refused [4 to 8 times as many starts](bugs/n658-starved-host-refuses-late.md). |
+| Give every caller `grant_pending`, to reply within 2 s | Built and removed. Real daemons refused [1.6 to 8 times as many starts](bugs/n658-starved-host-refuses-late.md). |
 | No burst of waves on a saturated fleet | Waves took about 8% of the samples. Our runs could not show a gain, and every busy fleet's first records would take 1 s instead of 0.1 s. Not kept. |
 | A late host sends its reports and totals less often | They are a third of the messages, and their number did not fall. Not kept. |
 

@@ -8,14 +8,15 @@
 
 **First attempt: wait only on positive evidence.** We waited only after a matchmaker had accepted an order. That left all refusals of N457, and some of N445, and made the latter late too; see [the design](../starved-deadline.md#options).
 
-**Second attempt: reply on time with `grant_pending`.** Every starved request got that error at its usual deadline. The Docker driver, the simulator and the testbed repeated it for up to 8 s, as the plugin does. The code is in the commit "Answer every starved request at its deadline with grant_pending". In the simulator it refused no start in N445 and N457, and replied within 2 s while all orders were lost. Real daemons lost the gain:
+**Second attempt: reply on time with `grant_pending`.** Every starved request got that error at its usual deadline. The Docker driver, the simulator and the testbed repeated it for up to 8 s, as the plugin does. The code is in commit 3c572a75. In the simulator it refused no start in N445 and N457, and replied within 2 s while all orders were lost. Real daemons refused more in each of three pairs of runs:
 
-| `mass-failure`, 300 daemons on 4 cores | Refused: the host holds the request | Refused: the client repeats it | Of those, still pending after 8 s |
+| `mass-failure` on 4 cores | Refused: the host holds the request | Refused: the client repeats it | Of those, still pending after 8 s |
 |---|---|---|---|
-| Seed 964001, beside other work on those cores | 164 | 1,394 | 1,040 |
-| Seed 964002 | 67 | 269 | 192 |
+| 300 daemons, seed 964001, one after the other | 164 | 1,394 | 1,040 |
+| The same, seed 964002 | 67 | 269 | 192 |
+| Two fleets of 130 at the same time, seed 964003 | 97 | 151 | 68 |
 
-Each cell is one run. We infer that reading and answering hundreds of requests every 1.5 s takes the processor time that their grants need. The simulator charges nothing for that. A repeating client's final refusal was as late as before, too. So the attempt was removed.
+Each cell is one run. Other work shared those cores, and only the last pair had the same share of it, so the factor is uncertain. We infer that reading and answering hundreds of requests every 1.5 s takes the processor time that their grants need. The simulator charges nothing for that. A repeating client's final refusal was as late as before, too. So the attempt was removed.
 
 **The CNI plugin always repeats,** because it must not hang on a paused daemon. So the figures for a repeating client are the better estimate for its starts under such a load. The testbed's published figures are for held requests.
 

@@ -16,4 +16,4 @@
 
 **What remains** belongs to [N658](n658-starved-host-refuses-late.md): a longer stall, or several.
 
-**Cost.** After one stall of 200 to 500 ms, a grant has only the rest of the usual 1.45 s.
+**Cost.** After one stall of 200 to 500 ms, a grant has only the rest of the usual 1.45 s. In `mass-failure`, two fleets of 130 daemons ran at the same time on 4 busy cores: commit 9a25f5f0 refused 100 starts, and a4626631, which also fixes N695, 45. An earlier run of a4626631 alone, with 300 daemons beside a much higher foreign load, had refused 1,922, against 67 for 9a25f5f0 without that load. We attribute that to the load.
