@@ -21,4 +21,4 @@
 
 **Cost.** A matchmaker that is merely slower than the others may fill the first order too. In the same simulation without a resuming one, the host ended with 616 free addresses instead of 284 at 230 ms per hop, and with as many as before up to 210 ms.
 
-**Real daemons.** `mass-failure` with 113 daemons on 3 cores and 60 ms inside a site ran once with and without the fix on seeds 8 and 5. None refused a start, so they do not show the bug. With the fix, 6.9% and 7.2% of the starts starved, against 5.6% and 6.5%, and there were 926 and 1,262 grants, against 882 and 1,079. Whether the rule applied in those runs was not measured, and single runs do not separate that from noise.
+**Real daemons.** `mass-failure` with 113 daemons on 3 cores and 60 ms inside a site ran once with and without the fix on seeds 8 and 5. None refused a start, so they do not show the bug. With the fix, 6.9% and 7.2% of the starts starved, against 5.6% and 6.5%, and there were 926 and 1,262 grants, against 882 and 1,079. That is noise: an instrumented build never applied the rule on either seed, and had 5.2% and 7.5%.
