@@ -120,7 +120,7 @@ The test now requires the existing records everywhere within 2 s, which is stric
 
 A model that had written none of these tests reviewed them, and the verdicts are model-labelled. It wrote the restorations, the fix of N693 and the new expected failures, which no second reviewer has checked.
 
-**Method.** Scripts listed every hunk that changes existing code of a test, a checker, the simulator, a model or a tool, from `d25c0967` to `9bce0b70` and from `6a547762` to `9a25f5f0`. The reviewer read all of those, and the later ones up to `40423c75`. For tests that were added after `6a547762`, it read each commit's removed assertions and numbers. It ran the original form of each suspect. It did not read most new tests, new declarations in existing files, or the new models, and ran no model.
+**Method.** Scripts listed every hunk that changes existing code of a test, a checker, the simulator, a model or a tool, from `d25c0967` to `9bce0b70` and from `6a547762` to `9a25f5f0`. The reviewer read all of those, and the later ones up to `6674374b`. For tests that were added after `6a547762`, it read each commit's removed assertions and numbers. It ran the original form of each suspect. It did not read most new tests, new declarations in existing files, or the new models, and ran no model.
 
 | Range | Test names, before and after; gone | Mutations; gone | Checks of the models; gone |
 |---|---|---|---|
@@ -198,6 +198,7 @@ Nothing else became weaker. The one lost name is the test of a relay's loop, whi
 | `adoption_test.go` | Shared helpers | Stricter. |
 | `pools/policy_test.go` | One test went with its code. | `TestChartAddsItsSettingsOnlyToRingletsPlugins` and the tests of the pool service replace it. |
 | N567's expected failure | One failing seed is enough, instead of each. | Accepted: it still fails once the bug is gone. |
+| `TestHostWithAnUnansweredClaimRollsBackAtVersion4` | It rolls back to `6a547762` instead of `4c224661`, and the test of that release's log entries is gone. | **Weaker, by design:** N413's fix ends that rollback, as the changelog says. |
 | The other lost names | | Renamed, or replaced with the test of a fix. The replays of the seeds of N473, N474, N684 and N687 are gone, and each bug has a directed test. |
 | The product promises less | | A host beside only a minority needs `confirm-state` after a long downtime (K3). Four roles and bindings outlast an uninstallation. A daemon without a durable location record does not serve (N10). |
 
