@@ -112,7 +112,7 @@ func (d *donor) countSpace(space allocator.Space) inventory {
 func (d *donor) buildOffer(received order) inventory {
 	space := d.copySpace(received.Spans)
 	current := d.countSpace(space)
-	if !d.sender.CanGive() || (!d.host.IsOwnDomain(received.Recipient.ID.Domain) && !d.sender.CanExport()) {
+	if !d.sender.CanGive() || !d.mayOffer(received) {
 		return current.stripOffer()
 	}
 	if len(received.Spans) > 0 {
@@ -121,6 +121,15 @@ func (d *donor) buildOffer(received order) inventory {
 		current.LastResortCount += space.Gated.Count()
 	}
 	return current
+}
+
+// mayOffer is false for an order of another domain while exports stall, or while the site seems to have no quorum: each of
+// its hosts would cost the recipient one stalled export. A subnet has few owners, and no other source if that estimate is wrong.
+func (d *donor) mayOffer(received order) bool {
+	if d.host.IsOwnDomain(received.Recipient.ID.Domain) {
+		return true
+	}
+	return d.sender.CanExport() && (len(received.Spans) > 0 || !d.host.IsOwnDomainStalled())
 }
 
 // answerProbe answers a flooded probe only if the host is sampled, and has addresses that matchmaking has not

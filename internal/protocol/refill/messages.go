@@ -134,6 +134,10 @@ func (m *market) registerHandlers() {
 	registerHandler(m, messaging.KindSpaceTotals, m.handleTotals)
 	registerHandler(m, messaging.KindOrder, func(from hostid.Node, received *order) error {
 		return m.handleOrder(*received, func(answer result) {
+			if received.Scope == scopeHost && !slices.Contains(m.reporter.recipients, from) && !m.donor.mayOffer(*received) {
+				// The sender gets no reports, so this result decides whether the host remains its source.
+				answer = answer.withInventory(inventory{Domain: m.host.Member.Self().Domain})
+			}
 			answer.ID = received.ID
 			m.host.Network.Send(from, messaging.KindOrderResult, answer)
 		})

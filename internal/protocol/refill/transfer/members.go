@@ -23,6 +23,12 @@ func (h *Host) ListActiveNodes(domain hostid.Domain) (nodes []hostid.Node) {
 // CountMembers returns the number of members, and at least 1.
 func (h *Host) CountMembers() int { return max(h.State.CountMembers(), 1) }
 
+// IsOwnDomainStalled reports whether the host's domain seems to have no quorum.
+func (h *Host) IsOwnDomainStalled() bool {
+	own := h.State.Epoch(h.Member.Self().Domain)
+	return own != nil && h.IsStalled != nil && h.IsStalled(own)
+}
+
 // IsActivePeer reports whether id is an active member, and not the local host.
 func (h *Host) IsActivePeer(id hostid.ID) bool {
 	newest := h.State.Epoch(id.Domain)
