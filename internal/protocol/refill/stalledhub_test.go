@@ -43,9 +43,11 @@ func TestSpokeUsesPinnedAddressesWhileItsHubCannotExport(t *testing.T) {
 			}
 			for attempt := 0; countUnpinned() > 0; attempt++ {
 				require.Less(t, attempt, 100)
-				host.AllocateMany(min(countUnpinned(), 16))
+				if host.AllocateMany(min(countUnpinned(), 16)); countUnpinned() == 0 {
+					// An export of the third site may be on its way.
+					cluster.RunFor(1500 * time.Millisecond)
+				}
 			}
-			cluster.RunFor(1500 * time.Millisecond)
 			require.Equal(t, pinCount, refilltest.CountFree(host))
 			for index := range pinCount {
 				require.NoError(t, host.AllocateNext().Wait().Err, "start %d", index)
