@@ -10,8 +10,8 @@
 
 **Failed attempt.** Omitting the offer only after a stalled export was not enough, because each survivor first had to try one. In the simulator, a hub of 9 still cost one of ten starts, one of 40 five, and one of 150 all ten. With the estimate of the quorum, none is refused.
 
-**Test.** `TestSpokeUsesPinnedAddressesWhileItsHubCannotExport`, which fails without either half of the fix.
+**Tests.** `TestSpokeUsesPinnedAddressesWhileItsHubCannotExport` fails without the estimate of the quorum, and `TestSpokeDropsSourcesThatCanNoLongerExport` without the rule for results.
 
 **Cost.** The estimate can outlast a fault: by under 1 s in simulated sites of 9 hosts, and by up to 16 s on a host of a site of 40 that was itself cut off. Another site's search does not find that host meanwhile. Its own matchmakers still export its addresses. A subnet has no matchmakers, so its orders ignore the estimate.
 
-**What remains.** Until the survivors have noticed the loss of their quorum, and on survivors that run commit 6a547762, the offers stay. Those refusals are a form of [N247](n247-unreserve-keeps-pins.md): the search has no result in time.
+**What remains.** The offers stay until the survivors have noticed the loss of their quorum, which cost three starts in 4.4 s beside paused voters in the simulator. Survivors that run commit 6a547762 keep theirs. Those refusals are a form of [N247](n247-unreserve-keeps-pins.md): the search has no result in time.

@@ -56,3 +56,27 @@ func TestSpokeUsesPinnedAddressesWhileItsHubCannotExport(t *testing.T) {
 		})
 	}
 }
+
+// N701: the survivors become sources before they notice the loss of the quorum. Each result renewed their offers, even a refusal.
+func TestSpokeDropsSourcesThatCanNoLongerExport(t *testing.T) {
+	t.Parallel()
+	const pinCount = 5
+	cluster, matchmakers, others := startWithMatchmakers(t, "10.32.0.0/22", 9, 3)
+	cluster.SetRoundTrip("a", 100*time.Millisecond, "b")
+	spoke, host := cluster.Hosts[9:], cluster.Hosts[9]
+	require.Equal(t, pinCount, host.AllocateMany(pinCount))
+	releaseStaticAddresses(host, pinCount)
+	cluster.RunFor(refilltest.SettleTime)
+	// Paused hosts keep their links for seconds.
+	for _, stopped := range slices.Concat(matchmakers, others[:2]) {
+		stopped.Pause()
+	}
+	for _, donor := range spoke {
+		for range refilltest.CountFree(donor) - donor.Node.Allocator.Counts().Pinned {
+			donor.AllocateNext()
+		}
+	}
+	for deadline := cluster.Now() + 20*time.Second; refilltest.CountFree(host) > 0; host.AllocateNext().Wait() {
+		require.Less(t, cluster.Now(), deadline, "%s has %d free addresses", host, refilltest.CountFree(host))
+	}
+}
