@@ -115,7 +115,7 @@ func (o *owner) answerClaims(from hostid.Node, request *claimRequest) {
 			free.Add(address.Offset)
 		}
 	}
-	if !free.IsEmpty() && o.sender.CanGiveTo(request.Recipient) {
+	if !free.IsEmpty() && o.sender.CanGrantClaim(request.Recipient) {
 		o.host.Counters.Increment("claims.granted")
 		if o.host.State.Supports(replica.FeaturePinnedRecords) {
 			// The claimant then needs no record of its own for the pin.

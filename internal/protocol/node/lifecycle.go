@@ -11,6 +11,7 @@ import (
 	"ringlet/internal/advice"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/protocol/refill/transfer"
 	"ringlet/internal/protocol/verification"
 )
 
@@ -42,6 +43,7 @@ var ErrHasAllocations = errors.New("the host still has allocations, or addresses
 
 type lifecycle struct {
 	isLeaving, isStale bool
+	sender             *transfer.Sender
 	waiters            []*stateWaiter
 	joinCheck          joinCheck
 	// wasJoining refers to the last applyState. firstGrantDeadline is firstGrantTimeout after the end of Joining.
@@ -196,9 +198,9 @@ func (n *Node) Leave(done func(error)) {
 		done(err)
 		return
 	}
-	n.isLeaving = true
+	n.isLeaving, n.sender.IsLeaving = true, true
 	finishLeave := func(err error) {
-		n.isLeaving = false
+		n.isLeaving, n.sender.IsLeaving = false, false
 		if err != nil {
 			if !n.Membership.HasLeft() {
 				n.Refill.CancelDrain()

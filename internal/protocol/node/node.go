@@ -176,6 +176,7 @@ func New(config Config, environment *env.Environment, transport env.Transport) *
 	host.FindJoiningDomain, host.IsStalled = n.Membership.FindJoiningDomain, n.Membership.IsStalled
 	host.StartBarrierSync = func() { n.awaitOutput(func(error) {}) } // The store reports its failure itself.
 	sender := transfer.NewSender(host)
+	n.sender = sender
 	n.Refill = refill.New(host, sender, config.ScaledHostCount)
 	n.Overlay.SetLoadChecks(overlay.LoadChecks{HasWaitingRequests: n.Refill.HasWaitingRequests, IsMachineBusy: config.IsMachineBusy})
 	n.Claims = claims.New(host, sender, n.Refill.Timeouts, duplicates.NewResolver(host, n.Gate, config.Interfaces))

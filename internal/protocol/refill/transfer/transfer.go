@@ -98,6 +98,8 @@ type Sender struct {
 	// IsDraining means that the host is leaving: it takes no space, and gives space
 	// away although its allocator is closed.
 	IsDraining bool
+	// IsLeaving means that `ringlet leave` has closed the allocator. It precedes IsDraining by the rounds that replace a voter.
+	IsLeaving bool
 	// IsRetiring means that `ringlet drain` is in effect: the host orders space only for waiting requests, and keeps
 	// no reserve.
 	IsRetiring bool
@@ -134,8 +136,15 @@ func (s *Sender) CanExport() bool { return s.CanGive() && !s.exports.isStalled()
 
 // CanGiveTo reports whether Give would start a transfer to recipient.
 func (s *Sender) CanGiveTo(recipient ownership.Recipient) bool {
-	return s.CanGive() && s.host.Owner.CanTransferTo(recipient) && (!s.host.Owner.NeedsExport(recipient) || s.CanExport())
+	return s.CanGive() && s.CanGrantClaim(recipient)
 }
+
+// CanGrantClaim is CanGiveTo for addresses that recipient has named. No other host has those, so it also holds while IsLeaving.
+func (s *Sender) CanGrantClaim(recipient ownership.Recipient) bool {
+	return s.canTransfer() && s.host.Owner.CanTransferTo(recipient) && (!s.host.Owner.NeedsExport(recipient) || !s.exports.isStalled())
+}
+
+func (s *Sender) canTransfer() bool { return s.CanGive() || (s.IsLeaving && s.host.IsEligible()) }
 
 // CollectQueued returns the addresses whose transfer waits for the deletion of flows,
 // or for an export. They stay allocatable until it starts.
@@ -176,7 +185,7 @@ func (s *Sender) WriteGrants(offsets *block.Set, recipient ownership.Recipient, 
 
 func (s *Sender) startTransfer(offsets *block.Set, recipient ownership.Recipient, done func(grant Grant, isLast bool)) {
 	switch {
-	case !s.CanGiveTo(recipient):
+	case !s.CanGrantClaim(recipient):
 		done(Grant{}, true)
 	case !s.host.Owner.NeedsExport(recipient):
 		s.transferNow(offsets, recipient, func(grant Grant) { done(grant, true) })
@@ -227,7 +236,7 @@ func (s *Sender) transferNow(offsets *block.Set, recipient ownership.Recipient, 
 		grant.Delays = intersectDelays(delays, grant.CollectOffsets())
 		done(grant)
 	}
-	if !s.CanGive() || s.host.Owner.Transfer(slices.Collect(unused.Spans()), recipient, handleRecords) == 0 {
+	if !s.canTransfer() || s.host.Owner.Transfer(slices.Collect(unused.Spans()), recipient, handleRecords) == 0 {
 		done(Grant{})
 	}
 }
