@@ -105,12 +105,14 @@ func TestDockerStaticAddressIsFreeAfterARefusedIPv6Address(t *testing.T) {
 	})
 }
 
-// N647: the first start gets 10.32.0.2 for IPv4.
+// N647: the first start gets 10.32.0.2 for IPv4. With only one network, the --ip6 could also replace that allocation.
 func TestDockerIPv6AddressIsThePartnerOfADynamicAddress(t *testing.T) {
 	runIsolated(t, append([]string{"dockerd", "docker"}, containerdPrograms...), func() {
 		host := startDockerHost(t, fleetBlock)
 		host.runRinglet("block", "enable-ipv6", ipv6Prefix)
 		runCommand(t, "docker", "network", "create", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "--ipv6", "--subnet", ipv6Prefix, "pods")
+		runCommand(t, "ip", "link", "add", "lan", "up", "type", "veth")
+		runCommand(t, "docker", "network", "create", "--driver", "macvlan", "--opt", "parent=lan", "--ipam-driver", "ringlet", "--subnet", fleetBlock, "other")
 		id := runCommand(t, "docker", "run", "--detach", "--network", "pods", "--ip6", "fd00:32::2", imageName)
 		require.Contains(t, runCommand(t, "docker", "exec", id, "ip", "address"), "inet 10.32.0.2/")
 		require.Len(t, host.listAllocations(), 1)
