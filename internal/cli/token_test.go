@@ -120,3 +120,19 @@ func TestRotationLeavesNoTokenAfterTheLossOfTheLocationDirectory(t *testing.T) {
 	host.Stop()
 	knownbug.ExpectFailure(t, "N438", checkTokenAfterRotation(t, host, t.TempDir(), "ringlet-*"), "has a valid founding token")
 }
+
+func TestMemberDeletesTheTokenOfARecordedKey(t *testing.T) {
+	t.Parallel()
+	host, path := daemontest.NewHost(t, "a-1", "10.32.0.0/24"), filepath.Join(t.TempDir(), "new.key")
+	host.Start().InitCluster().Stop()
+	runCommand(t, 0, "keygen", path)
+	keys, err := clusterkey.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, keys.ReplaceFile(host.Config.KeyFile))
+	host.Start().WaitUntilServing()
+	host.Stop()
+	require.FileExists(t, path+".token", "the key's line does not name the token")
+	require.NoError(t, os.Rename(path, host.Config.KeyFile))
+	host.Start().WaitUntilServing()
+	require.NoFileExists(t, path+".token")
+}

@@ -5,7 +5,9 @@ import "ringlet/internal/platform/clusterkey"
 // foundingToken implements bootstrap.Token with the files of package clusterkey.
 type foundingToken struct{ *instance }
 
-func (t foundingToken) IsPresent() bool {
+func (t foundingToken) IsPresent() bool { return len(clusterkey.FindTokens(t.config.KeyFile)) > 0 }
+
+func (t foundingToken) IsValid() bool {
 	return clusterkey.HasValidToken(t.config.KeyFile, t.config.Storage.LocationDirectory)
 }
 

@@ -9,6 +9,8 @@ import (
 // the settings of a first installation, but no token. The methods run on the event loop.
 type Token interface {
 	IsPresent() bool
+	// IsValid is false for a token that RecordUse has invalidated, which is present until Delete.
+	IsValid() bool
 	// Delete removes the token once the log is durable up to its barrier.
 	Delete()
 	// RecordUse invalidates the tokens of the current keys that the host cannot find now.
@@ -18,7 +20,7 @@ type Token interface {
 // SetToken gives the host a token. It must precede Start.
 func (f *Founder) SetToken(token Token) { f.token = token }
 
-func (f *Founder) hasToken() bool { return f.token != nil && f.token.IsPresent() }
+func (f *Founder) hasToken() bool { return f.token != nil && f.token.IsValid() }
 
 // DeleteUsedToken runs on every host that has a cluster, whichever host has founded it.
 // A new key may have a token too, so the daemon calls it after each reload of the keys.
