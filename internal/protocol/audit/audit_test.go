@@ -138,7 +138,7 @@ func runOperation[Result any](fleet *testFleet, start func(done func(Result, err
 		require.NoError(fleet.t, err)
 		results = append(results, result)
 	})
-	for deadline := fleet.scheduler.Now() + time.Minute; fleet.scheduler.RunNext(deadline); {
+	for deadline := fleet.scheduler.Now() + 4*convergenceTimeout; fleet.scheduler.RunNext(deadline); {
 		continue
 	}
 	require.Len(fleet.t, results, 1)

@@ -11,21 +11,21 @@ import (
 )
 
 const (
-	// snapshotLifetime exceeds the longest time from lastPass to the end of compareBounds.
+	// snapshotLifetime leaves convergenceTimeout until the next pass, and as much for that pass and compareBounds.
 	snapshotLifetime = time.Minute
 	// maxSnapshotCount limits the snapshots of a host. A further one evicts the oldest.
 	maxSnapshotCount = 32
 )
 
-// ringSnapshot is a host's ring in the lastPass of one check.
+// ringSnapshot is a host's ring in one pass of a check.
 type ringSnapshot struct {
 	id   uint64
 	ring *ring.Ring
 }
 
-// ringBounds holds the registers that the checking host has changed during a check, as they were two
-// passIntervals before and after the snapshots. Registers only grow, so a snapshot's register lies
-// between the two unless a record was in transit for that long, however often either ring has changed.
+// ringBounds holds the registers that the checking host has changed during a check, as they were before the
+// first pass and are now. Registers only grow, so a snapshot's register lies between the two unless a record
+// was in transit from the first pass to the snapshot, or from the snapshot until now, however often either ring has changed.
 type ringBounds struct {
 	Lower ring.Records `cbor:"1,keyasint,omitempty"`
 	Upper ring.Records `cbor:"2,keyasint,omitempty"`
@@ -75,55 +75,75 @@ func (a *Auditor) compareSnapshot(id uint64, bounds *ringBounds) *boundsComparis
 	return &boundsComparison{isBelowLower, hashSegments(merged)}
 }
 
-// collectBounds covers the segments in which any of hosts differs.
-func (c *check) collectBounds(hosts hostSet) *ringBounds {
+// boundsBatch is the bounds of some segments, which fit into one message.
+type boundsBatch struct {
+	ringBounds
+	segmentIndexes map[int]bool
+}
+
+// collectBounds covers the segments in which any of hosts differs. It fails if one segment
+// exceeds a message, or if the blocks have changed.
+func (c *check) collectBounds(hosts hostSet) (batches []*boundsBatch, isCollected bool) {
+	if plan := c.state.Plan(); plan.Size() != c.initialPlan.Size() || !plan.Extends(c.initialPlan) {
+		return nil, false
+	}
 	indexes := map[int]bool{}
 	for node := range hosts {
 		for _, segment := range c.differences[node] {
 			indexes[segment.index] = true
 		}
 	}
-	var current ring.Records
+	var batch *boundsBatch
 	for _, index := range slices.Sorted(maps.Keys(indexes)) {
-		current = slices.AppendSeq(current, c.state.Ring().Ranges(getSegmentSpan(c.initialRing, index)))
+		current := slices.Collect(c.state.Ring().Ranges(getSegmentSpan(c.initialRing, index)))
+		upper := c.initialRing.Clone().Merge(current...).Changed
+		var lower ring.Records
+		for _, changed := range upper {
+			lower = slices.AppendSeq(lower, c.initialRing.Ranges(changed.Span))
+		}
+		if max(len(lower), len(upper)) > ring.BatchSize {
+			return nil, false
+		}
+		if batch == nil || max(len(batch.Lower)+len(lower), len(batch.Upper)+len(upper)) > ring.BatchSize {
+			batch = &boundsBatch{segmentIndexes: map[int]bool{}}
+			batches = append(batches, batch)
+		}
+		batch.Lower, batch.Upper, batch.segmentIndexes[index] = append(batch.Lower, lower...), append(batch.Upper, upper...), true
 	}
-	bounds := &ringBounds{Upper: c.initialRing.Clone().Merge(current...).Changed}
-	for _, changed := range bounds.Upper {
-		bounds.Lower = slices.AppendSeq(bounds.Lower, c.initialRing.Ranges(changed.Span))
-	}
-	return bounds
+	return batches, true
 }
 
-// compareBounds follows lastDifferencePass, and calls done once. It removes those of unproven from
-// c.differences whose snapshot lies within the bounds. A host that has lost its snapshot counts as
-// unreached, as do all if the bounds exceed a message or the blocks have changed.
-func (c *check) compareBounds(unproven hostSet, done func()) {
-	var bounds *ringBounds
-	if plan := c.state.Plan(); plan.Size() == c.initialPlan.Size() && plan.Extends(c.initialPlan) {
-		bounds = c.collectBounds(unproven)
+// compareBounds removes the segments of hosts from c.differences in which the snapshot with snapshotID lies within
+// the bounds, and calls done once. A host that has lost its snapshot counts as unreached, as do all if collectBounds fails.
+func (c *check) compareBounds(hosts hostSet, snapshotID uint64, done func()) {
+	batches, isCollected := c.collectBounds(hosts)
+	if !isCollected {
+		c.markUnreached(c.differences.selectHosts(hosts, func(segmentDifference) bool { return true }))
 	}
-	if bounds == nil || max(len(bounds.Lower), len(bounds.Upper)) > ring.BatchSize {
-		c.markUnreached(unproven)
+	c.sendBounds(hosts, snapshotID, batches, hashSegments(c.state.Ring()), done)
+}
+
+// sendBounds polls for one of batches at a time. upperHashes are those of the ring from which they were collected.
+func (c *check) sendBounds(hosts hostSet, snapshotID uint64, batches []*boundsBatch, upperHashes []uint32, done func()) {
+	if len(batches) == 0 {
 		done()
 		return
 	}
-	upperHashes := hashSegments(c.state.Ring())
+	isInBatch := func(segment segmentDifference) bool { return batches[0].segmentIndexes[segment.index] }
 	c.startPoll(poll{
-		request: pollRequest{SnapshotID: c.snapshotID, Bounds: bounds}, targets: unproven,
+		request: pollRequest{SnapshotID: snapshotID, Bounds: &batches[0].ringBounds}, targets: c.differences.selectHosts(hosts, isInBatch),
 		receive: func(from hostid.Node, answer *report) {
-			hasOtherHash := func(segment segmentDifference) bool {
-				return answer.Comparison.Hashes[segment.index] != upperHashes[segment.index]
-			}
-			switch {
-			case answer.Comparison == nil:
+			if answer.Comparison == nil {
 				c.markUnreached(hostSet{from: answer.describeHost()})
-			case !answer.Comparison.IsBelowLower && !slices.ContainsFunc(c.differences[from], hasOtherHash):
-				delete(c.differences, from)
+			} else if !answer.Comparison.IsBelowLower {
+				c.differences.removeSegments(from, func(segment segmentDifference) bool {
+					return isInBatch(segment) && answer.Comparison.Hashes[segment.index] == upperHashes[segment.index]
+				})
 			}
 		},
 		done: func(unanswered hostSet) {
 			c.markUnreached(unanswered)
-			done()
+			c.sendBounds(hosts, snapshotID, batches[1:], upperHashes, done)
 		},
 	})
 }

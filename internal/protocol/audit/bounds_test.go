@@ -16,7 +16,7 @@ import (
 
 // rewriteRegister changes one register every 100 ms. Each host merges each change after getDelay.
 func (f *testFleet) rewriteRegister(getDelay func(*testHost) time.Duration) {
-	for counter := range uint32(200) {
+	for counter := range uint32(1200) {
 		owner := f.hosts[counter%8].id
 		record := ring.Record{Span: block.NewSpan(40000, 40001), Register: ring.Register{Version: ring.Version{Generation: 1, Counter: counter + 1}, Owner: owner, Author: owner}}
 		for _, host := range f.hosts {
@@ -25,7 +25,7 @@ func (f *testFleet) rewriteRegister(getDelay func(*testHost) time.Duration) {
 			})
 		}
 	}
-	for end := f.scheduler.Now() + 6*time.Second; f.scheduler.RunNext(end); {
+	for end := f.scheduler.Now() + convergenceTimeout + 3*time.Second; f.scheduler.RunNext(end); {
 		continue
 	}
 }
@@ -46,9 +46,9 @@ func TestCheckFindsRingsThatBothKeepDiverging(t *testing.T) {
 }
 
 func TestCheckFindsALagOfEitherHostOnOneChangingRegister(t *testing.T) {
-	fleet, lagging := newLaggingFleet(t, 5*time.Second)
+	fleet, lagging := newLaggingFleet(t, convergenceTimeout+2*time.Second)
 	require.Equal(t, []api.Host{lagging.self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
-	fleet, lagging = newLaggingFleet(t, 5*time.Second)
+	fleet, lagging = newLaggingFleet(t, convergenceTimeout+2*time.Second)
 	require.Len(t, runOperation(fleet, lagging.Check).Disagreeing, len(fleet.hosts)-1)
 }
 
@@ -97,4 +97,55 @@ func TestCheckUnderLoadPassesWhileABlockIsAdded(t *testing.T) {
 	added, err := block.New(netip.MustParsePrefix("10.8.0.0/28"), netip.Addr{}, nil)
 	require.NoError(t, err)
 	require.NoError(t, checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
+}
+
+// N706
+func TestCheckPassesWhileEitherHostLagsByLessThanTheConvergenceTimeout(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{5 * time.Second, 16 * time.Second, convergenceTimeout - time.Second/10} {
+		for _, checkingIndex := range []int{0, 4} {
+			fleet, _ := newLaggingFleet(t, delay)
+			result := runOperation(fleet, fleet.hosts[checkingIndex].Check)
+			require.True(t, result.HasPassed, "delay %s, checkingIndex %d: %+v", delay, checkingIndex, result)
+		}
+	}
+}
+
+// N706
+func TestOneMissingRecordIsAFindingOnlyAfterTheConvergenceTimeout(t *testing.T) {
+	for delay, isFinding := range map[time.Duration]bool{convergenceTimeout - time.Second/10: false, convergenceTimeout + time.Second: true} {
+		fleet := newTestFleet(t)
+		fleet.hosts[4].mergeGrant(40000, fleet.hosts[4].id)
+		for _, host := range fleet.hosts {
+			fleet.scheduler.AfterFunc(delay, func() { host.mergeGrant(40000, fleet.hosts[4].id) })
+		}
+		result := runOperation(fleet, fleet.hosts[0].Check)
+		require.Equal(t, isFinding, result.HasFindings, "delay %s", delay)
+		require.Equal(t, !isFinding, result.HasPassed, "delay %s", delay)
+	}
+}
+
+func TestCheckSplitsBoundsThatExceedOneMessage(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	local, lagging, diverging := fleet.hosts[0], fleet.hosts[4], fleet.hosts[5]
+	// scheduleRecords changes every step-th address from first on. Adjacent addresses get different registers.
+	scheduleRecords := func(host *testHost, delay time.Duration, first, step block.Offset, counter uint32) {
+		var records ring.Records
+		for offset := first; offset < host.state.Plan().Size(); offset += step {
+			version := ring.Version{Generation: 1, Counter: counter + offset%2}
+			records = append(records, ring.Record{Span: block.NewSpan(offset, offset+1), Register: ring.Register{Version: version, Owner: local.id, Author: local.id}})
+		}
+		fleet.scheduler.AfterFunc(delay, func() { host.state.Ring().Load(records) })
+	}
+	for _, host := range fleet.hosts {
+		if host != lagging && host != diverging {
+			scheduleRecords(host, 0, 0, 512, 1)
+			scheduleRecords(host, time.Second, 0, 1, 2)
+		}
+	}
+	scheduleRecords(diverging, time.Second, 65000, 1024, 9)
+	result := runOperation(fleet, local.Check)
+	require.Empty(t, result.Unreached)
+	require.Equal(t, []api.Host{diverging.self.Host}, result.Disagreeing)
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -16,8 +17,7 @@ import (
 const (
 	maxCheckCount = 4
 	lastPass      = 3
-	// passInterval puts the first and last passes further apart than the time in
-	// which a connected fleet converges.
+	// passInterval lets the addresses and most records that are in transit arrive before the next pass.
 	passInterval = 2 * propagationDelay
 	// maxHolderCount limits the holders that are recorded per address.
 	maxHolderCount = 8
@@ -27,7 +27,7 @@ const (
 // an address that moves between two reports, or a record in transit, looks like
 // a fault. The first pass therefore only collects suspects. A duplicate is
 // confirmed if the same holders report it in the second and in the third pass,
-// since all of them then held it between the passes. segmentDifference has the
+// since all of them then held it between the passes. confirmDifferences has the
 // rules that confirm a disagreement.
 // If the suspects exceed MaxSuspectCount, filterSuspects runs before the second pass.
 //
@@ -55,6 +55,8 @@ type check struct {
 	initialRing *ring.Ring
 	initialPlan *block.Plan
 	snapshotID  uint64
+	// firstPassEnd is the time of the event loop. lastPassDelay is the time from it to the start of lastPass.
+	firstPassEnd, lastPassDelay time.Duration
 }
 
 // Check audits the fleet for duplicates and disagreement, and calls done once.
@@ -99,7 +101,7 @@ func (c *check) beginPass(targets hostSet) poll {
 	}
 	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
 	if c.pass == lastPass && len(c.differences) > 0 {
-		c.snapshotID = c.environment.Random.Uint64() | 1
+		c.snapshotID, c.lastPassDelay = c.environment.Random.Uint64()|1, c.getTimeSinceFirstPass()
 	}
 	return poll{
 		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects, SnapshotID: c.snapshotID},
@@ -156,6 +158,7 @@ func (c *check) recordHolders(answer *report) {
 func (c *check) finishPass(unanswered hostSet) {
 	c.markUnreached(unanswered)
 	if c.pass == 1 {
+		c.firstPassEnd = c.environment.Now()
 		maps.Copy(c.unreached, c.survey.unreached)
 		c.result.Scanning = unanswered.listHosts()
 		if c.claimedTwice.Count() > MaxSuspectCount {
@@ -223,7 +226,7 @@ func (c *check) advancePass() {
 		c.environment.AfterFunc(passInterval, func() { c.startPoll(c.beginPass(c.answered)) })
 		return
 	}
-	c.confirmDifferences(c.pass, c.finishCheck)
+	c.confirmDifferences(c.answered, c.lastPassDelay, c.finishCheck)
 }
 
 func (c *check) finishCheck() {
@@ -234,19 +237,23 @@ func (c *check) finishCheck() {
 				c.markUnreached(hostSet{node: host})
 			}
 		}
-		c.checkCount--
-		if c.latestCheck == c {
-			c.latestCheck = nil
-		}
 		c.result.Cloned = cloned.listHosts()
-		result := c.buildResult()
-		// An added block moves the segments, so compareBounds cannot clear any host. block.MaxBlockCount limits the repetitions.
-		if !result.HasPassed && !result.HasFindings && c.state.Plan().Size() > c.initialPlan.Size() {
-			c.startCheck(c.done)
-			return
-		}
-		c.done(result, nil)
+		c.surveyNewVoters(maxFollowUpCount, c.reportResult)
 	})
+}
+
+func (c *check) reportResult() {
+	c.checkCount--
+	if c.latestCheck == c {
+		c.latestCheck = nil
+	}
+	result := c.buildResult()
+	// An added block moves the segments, so compareBounds cannot clear any host. block.MaxBlockCount limits the repetitions.
+	if !result.HasPassed && !result.HasFindings && c.state.Plan().Size() > c.initialPlan.Size() {
+		c.startCheck(c.done)
+		return
+	}
+	c.done(result, nil)
 }
 
 // selectSuspects prefers addresses that two containers hold to those that two hosts merely own.
@@ -281,15 +288,4 @@ func (c *check) buildResult() api.CheckResult {
 	result.HasFindings = result.HasFindings || result.HasUnfinishedRecovery || len(result.Misrouted) > 0
 	result.HasPassed = !result.HasFindings && len(c.unreached) == 0
 	return result
-}
-
-func (c *check) listSitesWithoutQuorum() []string {
-	sites, reachable := []string{}, c.survey.CollectNodes()
-	for _, newest := range c.state.Epochs() {
-		if !newest.IsPollQuorum(reachable) && c.state.NeedsQuorum(newest) {
-			sites = append(sites, newest.Site)
-		}
-	}
-	slices.Sort(sites)
-	return slices.Compact(sites)
 }

@@ -77,7 +77,7 @@ func TestCheckTellsACloneFromALinkToAnEndedProcess(t *testing.T) {
 
 // mergeGrantEachSecond makes each of receivers merge a new record every second.
 func (f *testFleet) mergeGrantEachSecond(firstOffset block.Offset, receivers ...*testHost) {
-	for index := range block.Offset(20) {
+	for index := range block.Offset(90) {
 		for _, receiver := range receivers {
 			f.scheduler.AfterFunc(time.Duration(index)*time.Second, func() { receiver.mergeGrant(firstOffset+index, f.hosts[4].id) })
 		}
