@@ -48,6 +48,8 @@ type searchRequest struct {
 	MaxDelay time.Duration `cbor:"2,keyasint,omitempty"`
 	// Filter is nil in a probe, which a host answers without a search.
 	Filter *Filter `cbor:"3,keyasint,omitempty"`
+	// AcceptsReadError is false for a daemon of commit 6a547762, which ignores searchAnswer.HasReadError.
+	AcceptsReadError bool `cbor:"4,keyasint,omitempty"`
 }
 
 type searchAnswer struct {
@@ -95,10 +97,10 @@ func (s *Searcher) Search(filter Filter, now Time, done func(api.History, error)
 	var unreadable []hostid.Node
 	s.queries.Start(query.Query[searchAnswer]{
 		Targets: slices.Compact(targets), IsBroadcast: true, Timeout: slowSearchTimeout, SpreadsAnswers: true,
-		BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, &filter} },
+		BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, &filter, true} },
 		Probe: &query.Probe[searchAnswer]{
 			Timeout: searchTimeout, HandleAnswer: func(hostid.Node, *searchAnswer) {},
-			BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{id, spread, nil} },
+			BuildRequest: func(id uint64, spread time.Duration) any { return &searchRequest{ID: id, MaxDelay: spread} },
 		},
 		HandleAnswer: func(from hostid.Node, answer *searchAnswer) (bool, error) {
 			if answer.HasReadError {
@@ -164,6 +166,7 @@ func (s *Searcher) handleRequest(from hostid.Node, request *searchRequest) error
 		s.queueRead(func() {
 			search.current = s.FlushEvents()
 			search.fillAnswer(answer)
+			answer.IsPartial = answer.IsPartial || (answer.HasReadError && !request.AcceptsReadError)
 		}, sendAnswer)
 	})
 	return nil

@@ -10,7 +10,9 @@ import (
 	"ringlet/internal/api"
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
+	"ringlet/internal/core/codec"
 	"ringlet/internal/core/container"
+	"ringlet/internal/core/messaging"
 	"ringlet/internal/protocol/timeline"
 	"ringlet/internal/testing/simulator"
 )
@@ -300,4 +302,61 @@ func TestUnreadableStoreCountsAsAnUnreachedHost(t *testing.T) {
 	require.False(t, history.IsPartial)
 	require.Len(t, history.Unreached, 1)
 	require.Equal(t, failed.String(), history.Unreached[0].Name)
+}
+
+// N702: a daemon of commit 6a547762 sends only the keys 1 to 3 of a request, and reads only those of an answer.
+func TestUnreadableStoreMakesTheSearchOfAnOlderDaemonPartial(t *testing.T) {
+	f := startFleet(t, simulator.Options{Seed: 1}, 3)
+	asker, failed := f.Hosts[0], f.Hosts[2]
+	directory := f.getMachine(failed).store.directory
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	var answer struct {
+		IsPartial bool `cbor:"3,keyasint"`
+	}
+	f.InterceptMessage = func(message *simulator.Message) {
+		if message.Kind == messaging.KindHistoryAnswer {
+			require.NoError(t, codec.Decode(message.Payload, &answer))
+		}
+		message.Deliver()
+	}
+	asker.RunOnLoop("search", func() {
+		asker.Node.Network.Send(failed.ID().Node, messaging.KindHistoryRequest, map[int]any{1: 1, 3: timeline.Filter{Name: "web"}})
+	})
+	f.RunFor(time.Second)
+	require.True(t, answer.IsPartial)
+}
+
+func TestPowerLossOfAllCopiesDeniesNoHolder(t *testing.T) {
+	for _, keepsEarliestRecords := range []bool{true, false} {
+		f := startFleet(t, simulator.Options{Seed: 1}, 3)
+		host := f.Hosts[0]
+		requireClaim(t, host, "first")
+		requireRelease(t, host, "first")
+		f.RunFor(30 * time.Second)
+		var restoreFiles []func()
+		for _, current := range f.Hosts {
+			written := f.getMachine(current).readFiles()
+			restoreFiles = append(restoreFiles, func() {
+				if f.getMachine(current).deleteFiles(); keepsEarliestRecords {
+					f.getMachine(current).writeFiles(written)
+				}
+			})
+		}
+		requireClaim(t, host, "lost")
+		at := f.passTime(30 * time.Second)
+		requireRelease(t, host, "lost")
+		for index, current := range f.Hosts {
+			current.CutPower()
+			restoreFiles[index]()
+		}
+		for _, current := range f.Hosts {
+			f.startHost(current)
+		}
+		f.RunFor(time.Minute)
+		f.requireGap(f.Hosts[1], staticOffset, at)
+		history := f.searchHistory(f.Hosts[1], timeline.Filter{Offset: staticOffset})
+		require.Equal(t, keepsEarliestRecords, len(history.Gaps) > 0, "%+v", history)
+		require.Equal(t, keepsEarliestRecords, history.RecordedSince.Before(at), "%+v", history)
+	}
 }
