@@ -98,6 +98,19 @@ func buildTunnelFilter(routeProtocol uint8, tunnel Tunnel) (filter []bpf.Instruc
 	return filter
 }
 
+// buildLocalRouteFilter accepts the new local route of address, unless that is zero. It passes other messages on.
+func buildLocalRouteFilter(address netip.Addr) []bpf.Instruction {
+	if !address.IsValid() {
+		return nil
+	}
+	filter := []bpf.Instruction{acceptMessage}
+	for offset := 0; offset < address.BitLen()/8; offset += 4 {
+		filter = runIfEqual(bpf.LoadAbsolute{Off: uint32(destinationOffset + offset), Size: 4}, binary.BigEndian.Uint32(address.AsSlice()[offset:]), filter...)
+	}
+	filter = runIfEqual(loadField(lengthOffset), uint32(address.BitLen()), filter...)
+	return runIfEqual(loadMessageKind, encodeKind(unix.RTM_NEWROUTE), runIfEqual(loadField(typeOffset), unix.RTN_LOCAL, filter...)...)
+}
+
 func loadField(offset uint32) bpf.Instruction {
 	return bpf.LoadAbsolute{Off: unix.NLMSG_HDRLEN + offset, Size: 1}
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,41 @@ func TestFilterOfTheLargestPlanFitsTheSocketMemoryOfOlderKernels(t *testing.T) {
 	}
 	require.Equal(t, []netip.Prefix{netip.MustParsePrefix("172.14.0.4/32"), netip.MustParsePrefix("172.63.32.1/32")}, reported)
 	require.NoError(t, watcher.WatchContainerRoutes())
+}
+
+// N698
+func TestOnlyTheWatchedLocalAddressIsReported(t *testing.T) {
+	prerequisite.RequireRoot(t)
+	runtime.LockOSThread() // The thread, and so its namespace, ends with the test.
+	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
+	watcher, err := Start(82, func() {})
+	require.NoError(t, err)
+	defer watcher.Close()
+	markerCount := byte(0)
+	// hasChanged runs script, and reads the changes up to a later route.
+	hasChanged := func(script string) (isReported bool) {
+		markerCount++
+		marker := netip.PrefixFrom(netip.AddrFrom4([4]byte{198, 18, markerCount}), 24)
+		output, err := exec.Command("sh", "-ec", script+"; ip route add "+marker.String()+" dev lo").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			changes := watcher.TakeChanges()
+			if isReported = isReported || changes.HasTunnelChanged; slices.Contains(changes.Networks, marker) {
+				return isReported
+			}
+		}
+		require.Fail(t, "the watcher has not reported the route", marker)
+		return false
+	}
+	require.False(t, hasChanged("ip link set lo up"))
+	for watched, other := range map[string]string{"192.0.2.1": "192.0.2.2", "2001:db8::1": "2001:db8::2"} {
+		// The kernel adds the local route of an IPv6 address in the background.
+		addAddress := func(address string) string {
+			return "ip address add " + address + " dev lo; until ip route show table all | grep -q '^local " + address + " '; do sleep 0.01; done"
+		}
+		require.NoError(t, watcher.WatchLocalAddress(netip.MustParseAddr(watched)))
+		require.True(t, hasChanged("true"), "%s may have appeared before the watch", watched)
+		require.False(t, hasChanged(addAddress(other)), other)
+		require.True(t, hasChanged(addAddress(watched)), watched)
+	}
 }

@@ -47,7 +47,8 @@ type Changes struct {
 	HasNewIPv6Link bool
 	// HasLostNextHop means that an address to which peers route IPv6 may have been deleted.
 	HasLostNextHop bool
-	// HasTunnelChanged means that an interface of WatchTunnel has changed, or that one of its rules or addresses was deleted.
+	// HasTunnelChanged means that an interface of WatchTunnel has changed, that one of its rules or addresses was deleted,
+	// or that the address of WatchLocalAddress may have become usable.
 	HasTunnelChanged bool
 	// HasDefaultRouteChanged means that a default route was added or deleted, after WatchTunnel.
 	HasDefaultRouteChanged bool
@@ -67,10 +68,11 @@ type Watcher struct {
 	readers       sync.WaitGroup
 	mutex         sync.Mutex
 	changes       Changes
-	// blocks, includesContainers and tunnel are the arguments of the route filter.
+	// blocks, includesContainers, tunnel and localAddress are the arguments of the route filter.
 	blocks             []netip.Prefix
 	includesContainers bool
 	tunnel             Tunnel
+	localAddress       netip.Addr
 }
 
 // Start watches the caller's network namespace, and calls notify, which must not block, after each change.
@@ -131,8 +133,23 @@ func (w *Watcher) WatchTunnel(tunnel Tunnel) error {
 	return w.replaceRouteFilter()
 }
 
+// WatchLocalAddress sets Changes.HasTunnelChanged when address gets its local route, which for IPv6 follows duplicate address
+// detection. It also sets it at once for a new address, which may have got the route since the caller's lookup. The zero address ends the watch.
+func (w *Watcher) WatchLocalAddress(address netip.Addr) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if address = address.WithZone(""); address == w.localAddress {
+		return nil
+	}
+	if w.localAddress = address; address.IsValid() {
+		w.changes.HasTunnelChanged = true
+		w.notify()
+	}
+	return w.replaceRouteFilter()
+}
+
 func (w *Watcher) buildFilter() []bpf.Instruction {
-	return append(buildTunnelFilter(w.routeProtocol, w.tunnel), buildRouteFilter(w.routeProtocol, w.includesContainers, w.blocks)...)
+	return slices.Concat(buildLocalRouteFilter(w.localAddress), buildTunnelFilter(w.routeProtocol, w.tunnel), buildRouteFilter(w.routeProtocol, w.includesContainers, w.blocks))
 }
 
 func (w *Watcher) replaceRouteFilter() error {
@@ -223,6 +240,8 @@ func (w *Watcher) recordRoute(message netlink.Message) {
 	switch isAdded := message.Header.Type == unix.RTM_NEWROUTE; {
 	case message.Data[lengthOffset] == 0:
 		w.changes.HasDefaultRouteChanged = true
+	case message.Data[typeOffset] == unix.RTN_LOCAL:
+		w.changes.HasTunnelChanged = true
 	case message.Data[protocolOffset] == w.routeProtocol:
 		appendLimited(w, &w.changes.DeletedRoutes, destination)
 	case destination.IsSingleIP():

@@ -91,6 +91,7 @@ func (r *Reconciler) Run(ctx context.Context, config Config, logger *slog.Logger
 		if config.Mode.RoutesToPeers() {
 			err = errors.Join(err, watcher.WatchHostRoutes(routing.blocks))
 		}
+		err = errors.Join(err, watcher.WatchLocalAddress(routing.tunnel.getMissingAddress()))
 		if len(routing.preparedDevices) > 0 {
 			err = errors.Join(err, watchContainerRoutes())
 			table.AnnounceRoutedContainers(slices.DeleteFunc(changes.ContainerRoutes, func(prefix netip.Prefix) bool { return !slices.ContainsFunc(routing.blocks, prefix.Overlaps) }))

@@ -79,7 +79,7 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	if ownership.Foreign != nil {
 		t.unmasqueraded = ownership.Foreign.Unmasqueraded
 	}
-	added, removed := t.members.applyChanges(ownership, i.names.getAddress)
+	added, removed := t.members.applyChanges(ownership, i.names.listAddresses)
 	if ownership.HasAllMembers {
 		t.uplinks = map[int]routetable.Link{}
 		t.members.keepUnresolved()
@@ -175,10 +175,14 @@ func (i *installer) recordUplink(address netip.Addr) {
 	}
 }
 
-// selectHostAddress falls back to the kernel's source for a peer, because
-// the host's own name may resolve to a loopback address, or not yet at all.
+// selectHostAddress prefers a local address of the host's own name. While that has not resolved, members includes the
+// installed ones, and so its earlier addresses. The last resort is the kernel's source for a peer, because the name may
+// resolve to a loopback address.
 func (i *installer) selectHostAddress(members []netip.Addr) (hostAddress, source netip.Addr) {
-	hostAddress = i.names.getAddress(i.config.Endpoint)
+	candidates := i.names.listAddresses(i.config.Endpoint)
+	if hostAddress = candidates[0]; !hostAddress.IsValid() {
+		candidates = members
+	}
 	if !hostAddress.IsValid() || hostAddress.IsLoopback() {
 		hostAddress = netip.Addr{}
 		for _, address := range slices.Concat(members, defaultRouteProbes) {
@@ -187,10 +191,22 @@ func (i *installer) selectHostAddress(members []netip.Addr) (hostAddress, source
 			}
 		}
 	}
+	isUsable := func(address netip.Addr) bool { return !address.IsLoopback() && i.findPath(address).IsLocal }
+	if index := slices.IndexFunc(candidates, isUsable); index >= 0 && (!slices.Contains(candidates, hostAddress) || !isUsable(hostAddress)) {
+		hostAddress = candidates[index]
+	}
 	if i.findPath(hostAddress).IsLocal {
 		return hostAddress, hostAddress
 	}
 	return hostAddress, netip.Addr{}
+}
+
+// getMissingAddress returns hostAddress if no interface has it. It may be a NAT gateway's, or not be configured yet.
+func (t *tunnel) getMissingAddress() netip.Addr {
+	if t.source.IsValid() {
+		return netip.Addr{}
+	}
+	return t.hostAddress
 }
 
 func (i *installer) describeDevice() routetable.Tunnel {

@@ -1,6 +1,7 @@
 package routes
 
 import (
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
@@ -144,4 +145,52 @@ func TestFirstOwnershipBetweenReloadsKeepsTheMTUOfAnIPv6Tunnel(t *testing.T) {
 	f.ownership.IsKnown, f.reload.dueTime = true, time.Now().Add(time.Hour)
 	f.updateRoutes(netwatch.Changes{})
 	require.Contains(t, f.runScript("ip link show ringlet0"), "mtu 1430")
+}
+
+// N697
+func TestRestartWithoutDNSKeepsASecondaryAddressAsTheSource(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.runScript("ip address add 192.0.2.101/24 dev uplink")
+	for _, endpoint := range []string{"192.0.2.101:6790", "local.test:6790"} {
+		f.config.Endpoint, f.ownership.Members[0].Endpoint = endpoint, endpoint
+		f.restart()
+		f.requireRoutes(localRoute, "10.32.2.0/24 nhid .* src 192.0.2.101 dst 198.51.100.2")
+	}
+}
+
+// N697
+func TestEveryAddressOfANameIsAMemberAndALocalOneIsTheSource(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.config.Endpoint, f.peer.Endpoint = "local.test:6790", "peer.test:6790"
+	f.ownership.Members = []Member{{"local", f.config.Endpoint}, {"peer", f.peer.Endpoint}}
+	setAnswer := func(endpoint string, texts ...string) {
+		var addresses []netip.Addr
+		for _, text := range texts {
+			addresses = append(addresses, netip.MustParseAddr(text))
+		}
+		f.names.entries[endpoint] = cmp.Or(f.names.entries[endpoint], &resolvedName{isUsed: true})
+		f.names.recordAddresses(endpoint, f.names.entries[endpoint], addresses)
+	}
+	setAnswer(f.config.Endpoint, "192.0.2.77", "192.0.2.1")
+	setAnswer(f.peer.Endpoint, "198.51.100.102", "198.51.100.2")
+	f.restart()
+	f.requireRoutes(localRoute, "10.32.2.0/24 nhid .* src 192.0.2.1 dst 198.51.100.102")
+	require.Regexp(t, `(?s)198.51.100.2\b.*198.51.100.102`, f.runScript("nft list set ip ringlet_vxlan members"))
+
+	setAnswer(f.peer.Endpoint, "198.51.100.102")
+	f.ownership.HasAllMembers, f.ownership.Members = false, f.ownership.Members[1:]
+	f.applyChanges(netwatch.Changes{})
+	require.NotRegexp(t, `198.51.100.2\b`, f.runScript("nft list set ip ringlet_vxlan members"))
+}
+
+// N698
+func TestAdvertisedAddressIsAwaitedUntilItIsLocal(t *testing.T) {
+	f := newTunnelFixture(t)
+	f.config.Endpoint = "192.0.2.101:6790"
+	f.restart()
+	require.Equal(t, netip.MustParseAddr("192.0.2.101"), f.tunnel.getMissingAddress())
+	f.runScript("ip address add 192.0.2.101/24 dev uplink")
+	f.applyChanges(netwatch.Changes{HasTunnelChanged: true})
+	f.requireRoutes(localRoute, "10.32.2.0/24 nhid .* src 192.0.2.101 dst 198.51.100.2")
+	require.Zero(t, f.tunnel.getMissingAddress())
 }
