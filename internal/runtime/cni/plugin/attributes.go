@@ -59,8 +59,7 @@ func decodeNamespace(namespace *fastjson.Value) netns.Reference {
 	return netns.Reference{Path: string(namespace.GetStringBytes("path")), Inode: namespace.GetUint64("inode"), Cookie: namespace.GetUint64("cookie")}
 }
 
-// findContainerName returns the NAMESPACE/NAME in CNI_ARGS, or "". Podman and Nomad
-// use these keys too.
+// findContainerName returns the NAMESPACE/NAME in CNI_ARGS, or "". Podman uses these keys too.
 func findContainerName(arguments string) string {
 	namespace, name := findArgument(arguments, "K8S_POD_NAMESPACE"), findArgument(arguments, "K8S_POD_NAME")
 	if namespace == "" || name == "" {
