@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// snapshotLifetime leaves convergenceTimeout until the next pass, and as much for that pass and compareBounds.
+	// snapshotLifetime leaves convergenceTimeout until compareBounds, and as much for that.
 	snapshotLifetime = time.Minute
 	// maxSnapshotCount limits the snapshots of a host. A further one evicts the oldest.
 	maxSnapshotCount = 32
@@ -118,7 +118,7 @@ func (c *check) collectBounds(hosts hostSet) (batches []*boundsBatch, isCollecte
 func (c *check) compareBounds(hosts hostSet, snapshotID uint64, done func()) {
 	batches, isCollected := c.collectBounds(hosts)
 	if !isCollected {
-		c.markUnreached(c.differences.selectHosts(hosts, func(segmentDifference) bool { return true }))
+		c.markUnreached(c.differences.selectDiffering(hosts))
 	}
 	c.sendBounds(hosts, snapshotID, batches, hashSegments(c.state.Ring()), done)
 }

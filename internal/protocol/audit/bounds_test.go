@@ -113,7 +113,7 @@ func TestCheckPassesWhileEitherHostLagsByLessThanTheConvergenceTimeout(t *testin
 
 // N706
 func TestOneMissingRecordIsAFindingOnlyAfterTheConvergenceTimeout(t *testing.T) {
-	for delay, isFinding := range map[time.Duration]bool{convergenceTimeout - time.Second/10: false, convergenceTimeout + time.Second: true} {
+	for delay, isFinding := range map[time.Duration]bool{convergenceTimeout - time.Second/10: false, convergenceTimeout + 2*time.Second: true} {
 		fleet := newTestFleet(t)
 		fleet.hosts[4].mergeGrant(40000, fleet.hosts[4].id)
 		for _, host := range fleet.hosts {

@@ -55,8 +55,8 @@ type check struct {
 	initialRing *ring.Ring
 	initialPlan *block.Plan
 	snapshotID  uint64
-	// firstPassEnd is the time of the event loop. lastPassDelay is the time from it to the start of lastPass.
-	firstPassEnd, lastPassDelay time.Duration
+	// firstPassEnd is a time of the event loop.
+	firstPassEnd time.Duration
 }
 
 // Check audits the fleet for duplicates and disagreement, and calls done once.
@@ -101,7 +101,7 @@ func (c *check) beginPass(targets hostSet) poll {
 	}
 	c.progress = api.CheckProgress{Pass: c.pass, HostCount: len(targets)}
 	if c.pass == lastPass && len(c.differences) > 0 {
-		c.snapshotID, c.lastPassDelay = c.environment.Random.Uint64()|1, c.getTimeSinceFirstPass()
+		c.snapshotID = c.environment.Random.Uint64() | 1
 	}
 	return poll{
 		request: pollRequest{NeedsSets: c.pass == 1, NeedsHashes: true, Offsets: c.suspects, SnapshotID: c.snapshotID},
@@ -226,7 +226,7 @@ func (c *check) advancePass() {
 		c.environment.AfterFunc(passInterval, func() { c.startPoll(c.beginPass(c.answered)) })
 		return
 	}
-	c.confirmDifferences(c.answered, c.lastPassDelay, c.finishCheck)
+	c.confirmDifferences(c.finishCheck)
 }
 
 func (c *check) finishCheck() {
