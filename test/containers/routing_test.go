@@ -123,6 +123,8 @@ func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
 			protocol bgp from host { neighbor 192.0.2.12 as 65001; }`)
 		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.ip_forward=1")
 		startProcess(t, "bird", "-f", "-c", "/run/router.conf", "-s", "/run/router.ctl")
+		// The example of commit 6a547762 leaves such routes behind.
+		hosts[0].namespace.Run("ip", "route", "add", "10.47.9.0/29", "via", "192.0.2.1", "proto", "bird", "metric", "32")
 		bird := startProcess(t, hosts[0].namespace.Command("bird", "-f", "-c", "../../packaging/routing/bird.conf", "-s", "/run/host.ctl").Args...)
 		runCommand(t, "install", "-d", "-o", "frr", "/run/frr")
 		require.NoError(t, unix.Mount("tmpfs", "/var/tmp", "tmpfs", 0, ""))
@@ -151,9 +153,10 @@ func TestRoutingDaemonsAnnounceOwnRoutes(t *testing.T) {
 		hosts[1].startContainer("--ip", hosts[0].findOwnedAddress())
 		requireConnectivity(t, hosts)
 
-		t.Log("BIRD's routes yield to those of the tunnel, and end with BIRD")
-		waitUntil(t, "BIRD has a route", func() bool {
-			return strings.Contains(hosts[0].namespace.Run("ip", "route", "show", "proto", "bird"), "metric 4096")
+		t.Log("BIRD deletes the routes of its previous run, and its own end with it")
+		waitUntil(t, "BIRD has only current routes", func() bool {
+			installed := hosts[0].namespace.Run("ip", "route", "show", "proto", "bird")
+			return installed != "" && !strings.Contains(installed, "10.47.9.0/29")
 		})
 		bird.stopWithSignal(unix.SIGTERM)
 		require.Empty(t, hosts[0].namespace.Run("ip", "route", "show", "proto", "bird"))
