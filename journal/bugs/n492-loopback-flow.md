@@ -22,7 +22,15 @@
 **Cost.**
 
 - Four more chains of one rule, on a host that has published an IPv4 port. 300,000 pings of `127.0.0.1` took 3.81, 3.75 and 3.35 s with them, and 3.53, 3.63 and 3.49 s without, alternately on three cores of a busy machine.
-- Linux 7.3 refuses rules that write a header in a user namespace. The plugin then omits the writes, so on a host that is an unprivileged container, published ports answer on every address but `127.0.0.1`.
+- Linux 7.3 refuses rules that write a header in a user namespace. The plugin then omits the writes, so on a host that is an unprivileged container, published ports answer on every address but `127.0.0.1` ([N711](n711-loopback-client-in-a-user-namespace.md)). So they do beside some foreign rules ([N709](n709-loopback-client-beside-foreign-rules.md)).
 - After a rollback to commit 6a547762, the first flush of the firewall ends the same access for the containers that are already running.
+
+The ADD, from the plugin's start to its exit, in ms. These are the medians of three alternating runs of commit 0435d067 and its parent, on three cores of a busy machine. A later ADD reads five more chains, which is within the noise. The ADD that creates the table took 0.3 to 2.2 ms longer.
+
+| ADD | Samples in a run | Before | After |
+|---|---|---|---|
+| Without a port | 100 | 10.3, 6.4, 9.2 | 10.7, 6.3, 7.5 |
+| With one TCP port | 100 | 12.4, 7.5, 10.8 | 12.2, 7.7, 8.5 |
+| The same, and the table is missing | 20 | 12.2, 8.3, 8.5 | 14.5, 8.6, 9.3 |
 
 **Not covered.** `portmap` and kube-proxy set `route_localnet` for their own mappings, with their own guards.

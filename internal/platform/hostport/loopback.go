@@ -3,6 +3,7 @@ package hostport
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,7 @@ const (
 	localMappingChain = "local_mappings"
 	// natHookPriority is that of the kernel's hook that runs all NAT chains of the output, and then routes the packet again.
 	natHookPriority = -100
-	// Other programs' chains run before lastPriority and after firstPriority, so they see no replaced address.
+	// Other programs' chains run before lastPriority and after firstPriority, so they see no replaced address of a reply.
 	firstPriority, lastPriority = -1000, 1000
 	// replyDirection is IP_CT_DIR_REPLY, and originalDirection IP_CT_DIR_ORIGINAL.
 	originalDirection, replyDirection = 0, 1
@@ -86,7 +87,21 @@ func matchOtherInputThanLoopback() expressions {
 }
 
 // disableLoopbackRouting removes the setting that the plugin of commit 6a547762 gives to each owner's interface.
-func (o Owner) disableLoopbackRouting() {
-	// The interface may be gone. The guards cover one whose setting stays.
-	_ = sysctl.WriteValue("ipv4/conf/"+o.HostInterface+"/route_localnet", "0")
+// It stays for a container that also has a mapping of portmap, which precedes the owner's and needs the setting.
+func disableLoopbackRouting(runtimeDirectory string) {
+	const setting = "route_localnet"
+	listTargets := sync.OnceValues(ListPortmapTargets)
+	for _, owner := range ListOwners(runtimeDirectory) {
+		if sysctl.ReadIPv4Setting(owner.HostInterface, setting) != "1" {
+			continue
+		}
+		targets, _ := listTargets() // After an error, the setting goes.
+		mappings := owner.readRecord().parseMappings()
+		if !slices.ContainsFunc(targets, func(target PortmapTarget) bool {
+			return slices.ContainsFunc(mappings, func(mapping Mapping) bool { return mapping.Container.Addr() == target.Address })
+		}) {
+			// The interface may be gone. The guards cover one whose setting stays.
+			_ = sysctl.WriteIPv4Setting(owner.HostInterface, setting, "0")
+		}
+	}
 }

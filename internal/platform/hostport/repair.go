@@ -21,18 +21,18 @@ type Repairer struct {
 	// generation is 0 after any other pass.
 	generation uint32
 	owners     []Owner
-	// isConverted has the owners of the last pass, whose interfaces lack route_localnet.
-	isConverted map[Owner]bool
+	// hasFinishedPass means that only an owner whose rules still need a conversion can be of commit 6a547762.
+	hasFinishedPass bool
 }
 
 // Repair is the function of that name. Calls must not overlap.
 func (r *Repairer) Repair(runtimeDirectory string, isHolder func(hostInterface string, address netip.Addr) bool) error {
-	current := Repairer{readGeneration(), ListOwners(runtimeDirectory), map[Owner]bool{}}
+	current := Repairer{readGeneration(), ListOwners(runtimeDirectory), true}
 	if r.generation != 0 && r.generation == current.generation && slices.Equal(r.owners, current.owners) &&
 		!slices.ContainsFunc(r.owners, func(owner Owner) bool { return IsInterfaceGone(owner.HostInterface) }) {
 		return nil
 	}
-	*r = Repairer{isConverted: r.isConverted}
+	*r = Repairer{hasFinishedPass: r.hasFinishedPass}
 	var pass repairPass
 	err := runTransaction(func(change *transaction) error {
 		pass = repairPass{transaction: change, runtimeDirectory: runtimeDirectory, isHolder: isHolder}
@@ -41,13 +41,10 @@ func (r *Repairer) Repair(runtimeDirectory string, isHolder func(hostInterface s
 	if err != nil {
 		return err
 	}
-	for _, owner := range current.owners {
-		if !r.isConverted[owner] {
-			owner.disableLoopbackRouting()
-		}
-		current.isConverted[owner] = true
+	if !r.hasFinishedPass || len(pass.changed) > 0 {
+		disableLoopbackRouting(runtimeDirectory)
 	}
-	r.isConverted = current.isConverted
+	r.hasFinishedPass = true
 	if pass.intactCount == len(current.owners) && pass.intactCount == len(pass.rulesByOwner) {
 		*r = current
 	}
