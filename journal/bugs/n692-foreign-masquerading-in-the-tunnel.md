@@ -11,3 +11,5 @@
 **Test.** `TestForeignMasqueradingLeavesAConnectionToAMemberInTheTunnelAlone`, which fails without the fix.
 
 **Cost.** One more rule for each block, which only a connection's first packet in the tunnel traverses. The member sees the container's address, as it does without the other program.
+
+**Open during an import.** The first version of the rule also applied to sources to which members have no route ([N707](n707-unrouted-source-in-the-tunnel.md)). The rules do not know which addresses have been claimed, so the rule is absent until `import --finish`. `TestContainerThatAwaitsItsImportReachesAMemberInTheTunnel` has the expected failure.

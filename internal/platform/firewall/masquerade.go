@@ -33,6 +33,12 @@ type Foreign struct {
 	Unrouted, Excluded []netip.Prefix
 	// Unmasqueraded holds the prefixes of the containers that keep their source address.
 	Unmasqueraded []netip.Prefix
+	// IsImporting means that the addresses that no host has claimed get no route either.
+	IsImporting bool
+}
+
+func (f family) newUnroutedSet(prefixes []netip.Prefix) addressSet {
+	return f.newAddressSet("unrouted", prefixes)
 }
 
 // buildChains returns the table for blocks. Only a connection's first packet traverses its NAT chains.
@@ -160,7 +166,7 @@ func (f Firewall) installMasquerade(blocks []netip.Prefix, foreign Foreign, hasO
 	for _, ipFamily := range families {
 		table, selected := &nftables.Table{Family: ipFamily.tableFamily, Name: tableName}, ipFamily.selectPrefixes(blocks)
 		if len(selected) > 0 {
-			unrouted, excluded := ipFamily.newAddressSet("unrouted", foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
+			unrouted, excluded := ipFamily.newUnroutedSet(foreign.Unrouted), ipFamily.newAddressSet("excluded", foreign.Excluded)
 			unmasqueraded := ipFamily.newAddressSet("unmasqueraded", foreign.Unmasqueraded)
 			chains := ipFamily.buildChains(selected, unrouted, excluded, unmasqueraded, hasOutputKind)
 			routedClients := addressSet{name: routedClientSetName, isHashed: true, timeout: routedClientTimeout}

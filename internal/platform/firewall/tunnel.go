@@ -32,6 +32,9 @@ type Tunnel struct {
 	Masquerades bool
 	// Unmasqueraded holds the sources for which Masquerades is false.
 	Unmasqueraded []netip.Prefix
+	// Unrouted and IsImporting are those of Foreign. Members have no route through the tunnel to such sources.
+	Unrouted    []netip.Prefix
+	IsImporting bool
 	// Uplinks lead to or from other members. On RelaxedInterfaces, these rules replace a strict reverse path filter.
 	Uplinks, RelaxedInterfaces []string
 	// DefaultInterfaces have a default route. On them and on Uplinks, the network can route replies to containers.
@@ -54,7 +57,8 @@ func (f Firewall) SetTunnel(tunnel Tunnel, members []netip.Addr) error {
 	for _, ipFamily := range families {
 		set := addressSet{name: memberSetName, isHashed: true, elements: ipFamily.encodeAddresses(members)}
 		relayed := addressSet{name: relayedSetName, isHashed: true, timeout: relayedTimeout, holdsPairs: true}
-		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set, relayed); err != nil {
+		unrouted := ipFamily.newUnroutedSet(tunnel.Unrouted)
+		if err := f.ensureTable(ipFamily.newTunnelTable(), ipFamily.buildTunnelChains(tunnel), set, relayed, unrouted); err != nil {
 			return err
 		}
 	}
@@ -311,17 +315,26 @@ func (f family) buildSourceChain(tunnel Tunnel) *chain {
 	source.addRule(f.matchMember(true), returnVerdict)
 	source.addRule(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, tunnel.InterfaceName), returnVerdict)
 	source.addRule(isFromHost, takeHostAddress...)
+	externalInterfaces := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tunnel.Uplinks, tunnel.DefaultInterfaces))))
+	isToMember, unrouted := f.matchMemberAt(f.destinationOffset, true), f.newUnroutedSet(tunnel.Unrouted)
+	// The network routes the replies to another machine, but not those to a local bridge such as docker0.
+	for _, name := range externalInterfaces {
+		f.addSetRule(source, f.sourceOffset, unrouted, append(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name), returnVerdict)...)
+	}
+	f.addSetRule(source, f.sourceOffset, unrouted, slices.Concat(isToMember, takeHostAddress)...)
 	for _, block := range f.selectPrefixes(tunnel.Blocks) {
 		isFromBlock := f.compareAddress(f.sourceOffset, expr.CmpOpEq, block)
 		// A translation to the same address excludes the masquerading of all that leaves the blocks, as by ipMasq.
-		source.addRule(slices.Concat(isFromBlock, f.matchMemberAt(f.destinationOffset, true)),
-			f.loadAddress(f.sourceOffset), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+		// A container that has not been imported yet needs that masquerading.
+		if !tunnel.IsImporting {
+			source.addRule(slices.Concat(isFromBlock, isToMember),
+				f.loadAddress(f.sourceOffset), &expr.NAT{Type: expr.NATTypeSourceNAT, Family: uint32(f.tableFamily), RegAddrMin: 1, RegAddrMax: 1})
+		}
 		source.addRule(isFromBlock, returnVerdict)
 	}
 	// The network can route an unmasqueraded container's replies through this host, which has not seen the request.
 	// Conntrack takes such a UDP datagram, or a TCP segment without SYN, for the start of a connection.
 	// A packet from another interface, such as a local bridge, starts one: peers may have no route to its source.
-	externalInterfaces := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tunnel.Uplinks, tunnel.DefaultInterfaces))))
 	for _, prefix := range f.selectPrefixes(tunnel.listUnmasqueradedPrefixes()) {
 		for _, name := range externalInterfaces {
 			isRouted := slices.Concat(compareInterface(expr.MetaKeyIIFNAME, expr.CmpOpEq, name),

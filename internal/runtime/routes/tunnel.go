@@ -49,7 +49,7 @@ type tunnel struct {
 	relaxedInterfaces relaxedInterfaces
 	hostRouteFamilies addressFamilies
 	isRemoved         bool
-	unmasqueraded     []netip.Prefix
+	foreign           firewall.Foreign
 	// isRetained means that only open connections keep the tunnel. isSwitching is that of firewall.Tunnel.
 	isRetained, isSwitching bool
 }
@@ -77,7 +77,7 @@ func PrepareTunnel(config Config) {
 func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged bool) error {
 	t := &i.tunnel
 	if ownership.Foreign != nil {
-		t.unmasqueraded = ownership.Foreign.Unmasqueraded
+		t.foreign = *ownership.Foreign
 	}
 	added, removed := t.members.applyChanges(ownership, i.names.listAddresses)
 	if ownership.HasAllMembers {
@@ -248,7 +248,9 @@ func (i *installer) updateTunnelRules(added, removed []netip.Addr, isComplete, m
 		LocalEndpoint:     t.source,
 		HostRouteMark:     routetable.HostRouteMark,
 		Masquerades:       i.config.Masquerades,
-		Unmasqueraded:     t.unmasqueraded,
+		Unmasqueraded:     t.foreign.Unmasqueraded,
+		Unrouted:          t.foreign.Unrouted,
+		IsImporting:       t.foreign.IsImporting,
 		RelaxedInterfaces: t.rules.RelaxedInterfaces,
 		DefaultInterfaces: t.defaultInterfaces,
 		RoutesDirectly:    i.config.Mode == Auto || i.config.Mode == All,

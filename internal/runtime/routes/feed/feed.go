@@ -105,7 +105,7 @@ func (f *Feed) DescribeOwnership(config routes.Config, query routes.Query, hasLe
 	isComplete := query.IsComplete || changes == nil || changes.isUnbounded || changes.self != self || hasLeft
 	ownership.Blocks = state.Plan().ListPrefixes()
 	if isComplete {
-		ownership.Foreign = new(firewall.Foreign)
+		ownership.Foreign = &firewall.Foreign{IsImporting: state.IsImporting()}
 		ownership.Foreign.Unrouted, ownership.Foreign.Excluded = view.ListUnroutedPrefixes(state.Plan())
 		ownership.Foreign.Unmasqueraded = state.Plan().ListUnmasqueradedPrefixes()
 	} else {
