@@ -16,6 +16,7 @@
 |---|---|
 | A key rotation | The TLS handshake fails, so no peer can tell that daemon anything. |
 | The host has missed the raise | It sends the same hello as the intact disk of a host that was rolled back, which must keep serving. |
+| Its neighbors have all joined since the snapshot ([N708](n708-snapshot-dials-no-neighbor.md)) | Only neighbors have the record, and the snapshot dials none of them. |
 | Every peer that it dials has restarted since the host stopped | They have no record. A logged one was not built. |
 
 A peer could instead send the ring's records that the dialer wrote, which prove an old disk stale and leave an intact one alone. We did not build that: the recipient soon rewrites such a record, and it needs a gossip link to a daemon that is refused.

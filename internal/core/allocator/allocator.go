@@ -96,8 +96,6 @@ type Allocator struct {
 	handlePinChange func()
 	// hasDeferral means that the host defers addresses, even if none of them is left.
 	hasDeferral bool
-	// mayBeClone means that the host defers addresses because its original may run.
-	mayBeClone bool
 	// awaitsGrants makes ordinary requests skip hold.TierDeferred.
 	awaitsGrants bool
 	formers      formerHolders

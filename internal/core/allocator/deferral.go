@@ -15,13 +15,6 @@ func (a *Allocator) SetDeferred(spans []block.Span) {
 	a.checkWatches()
 }
 
-// SetMayBeClone selects whether the deferral also covers the addresses that were allocated at the boot, for their own containers.
-func (a *Allocator) SetMayBeClone(mayBeClone bool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.mayBeClone = mayBeClone
-}
-
 // SetAwaitingGrants selects whether Allocate returns ErrNoSpace instead of a deferred address.
 // A change fires the watches of WatchFreeCount, so that the queued requests are tried again.
 func (a *Allocator) SetAwaitingGrants(awaitsGrants bool) {

@@ -52,8 +52,6 @@ type formerHolders struct {
 	// unreturned has the CNI allocations that were of an earlier boot when the daemon started. It has nil for an ambiguous key.
 	// It omits Docker's, whose later release would name only the address.
 	unreturned map[container.ReturnKey]*Allocation
-	// allocatedAtStart has the offsets of all allocations that were of an earlier boot when the daemon started.
-	allocatedAtStart block.Set
 }
 
 func (a *Allocation) buildReturnKey() container.ReturnKey {
@@ -62,11 +60,7 @@ func (a *Allocation) buildReturnKey() container.ReturnKey {
 
 func (a *Allocator) indexUnreturned() {
 	a.formers.unreturned = map[container.ReturnKey]*Allocation{}
-	a.formers.allocatedAtStart.Clear()
 	for _, allocation := range a.byOffset {
-		if allocation.Boot != a.boot {
-			a.formers.allocatedAtStart.Add(allocation.Offset)
-		}
 		key := allocation.buildReturnKey()
 		if allocation.Boot == a.boot || allocation.Kind != container.KindCNI || key == (container.ReturnKey{}) {
 			continue
@@ -161,12 +155,6 @@ func (a *Allocator) isUsableExcept(offset block.Offset, ignored ...hold.Reason) 
 	return a.holds.IsOwned(offset)
 }
 
-// isFormerDeferred reports whether the deferral of offset applies to its former holder too. It does not if the disk had that
-// allocation at the boot, because a repeated request would return it as well. But a clone's original probably uses that address.
-func (a *Allocator) isFormerDeferred(offset block.Offset) bool {
-	return a.holds.HasHold(hold.Deferred, offset) && (a.mayBeClone || !a.formers.allocatedAtStart.Contains(offset))
-}
-
 // selectFormerOrFree is selectFree, unless the former address of request is no riskier than that choice.
 // If the container's earlier ID still holds that address, it releases that allocation.
 func (a *Allocator) selectFormerOrFree(request Request, pool *poolState) (_ block.Offset, isFound bool, _ error) {
@@ -176,7 +164,7 @@ func (a *Allocator) selectFormerOrFree(request Request, pool *poolState) (_ bloc
 	case former == nil, a.holds.FindIndex(former.Offset) != pool.index:
 	case request.Allowed != nil && !request.Allowed.Contains(former.Offset):
 	case !a.isUsableExcept(former.Offset, hold.Allocated, hold.Quarantined, hold.Cleanup):
-	case a.isFormerDeferred(former.Offset) && (!isFound || !a.holds.HasHold(hold.Deferred, offset)):
+	case a.holds.HasHold(hold.Deferred, former.Offset) && (!isFound || !a.holds.HasHold(hold.Deferred, offset)):
 	case a.isUsableExcept(former.Offset), a.isVacant(former) && !a.holds.HasHold(hold.Cleanup, former.Offset):
 		if a.byOffset[former.Offset] == former {
 			a.releaseAllocation(former)

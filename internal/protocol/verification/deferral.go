@@ -75,7 +75,6 @@ func NewDeferral(environment *env.Environment, state *replica.Replica, local *al
 	d.blockerTask = env.NewTask(environment, d.checkBlockers)
 	d.cloneTask = env.NewTask(environment, func() {
 		d.stored.MayBeClone = false
-		d.local.SetMayBeClone(false)
 		d.saveDeferral()
 	})
 	d.grantTask = env.NewTask(environment, d.finishGrantWait)
@@ -163,7 +162,6 @@ func (d *Deferral) finishGrantWait() {
 }
 
 func (d *Deferral) applyDeferral() {
-	d.local.SetMayBeClone(d.stored.MayBeClone)
 	d.local.SetDeferred(d.stored.Spans)
 	d.removalTimes = nil
 	if d.stored.ProofEpoch != 0 {

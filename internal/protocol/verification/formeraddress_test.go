@@ -51,6 +51,13 @@ func restartContainer(t *testing.T, host *simulator.Host) block.Offset {
 	return call.Result
 }
 
+func checkFormerOffset(t *testing.T, host *simulator.Host, former block.Offset) error {
+	if actual := restartContainer(t, host); actual != former {
+		return fmt.Errorf("the container has got offset %d instead of its former offset %d", actual, former)
+	}
+	return nil
+}
+
 func TestDeferringHostReturnsAnAddressThatWasAllocatedAtTheBoot(t *testing.T) {
 	for name, rebootHost := range deferringReboots {
 		t.Run(name, func(t *testing.T) {
@@ -58,7 +65,7 @@ func TestDeferringHostReturnsAnAddressThatWasAllocatedAtTheBoot(t *testing.T) {
 			cluster, host, former := startReturningContainer(t)
 			rebootHost(cluster, host)
 			waitForDeferral(t, cluster, host)
-			require.Equal(t, former, restartContainer(t, host))
+			knownbug.ExpectFailure(t, "N705", checkFormerOffset(t, host, former), "instead of its former offset")
 		})
 	}
 }
@@ -71,31 +78,34 @@ func TestDeferringHostReturnsAnAddressThatWasReleasedAtTheShutdown(t *testing.T)
 			require.NoError(t, host.Release(returningID).Wait().Err)
 			rebootHost(cluster, host)
 			waitForDeferral(t, cluster, host)
-			var violation error
-			if actual := restartContainer(t, host); actual != former {
-				violation = fmt.Errorf("the container has got offset %d instead of its former offset %d", actual, former)
-			}
-			knownbug.ExpectFailure(t, "N705", violation, "instead of its former offset")
+			knownbug.ExpectFailure(t, "N705", checkFormerOffset(t, host, former), "instead of its former offset")
 		})
 	}
 }
 
-// A fix of N705 must pass this test. The disk and the witnesses are those of the previous test's first reboot.
+// A fix of N705 must pass this test. The disk and the witnesses are those of the previous tests' first reboot.
 func TestImageDoesNotReturnAReleasedAddressThatItHasGranted(t *testing.T) {
-	t.Parallel()
-	cluster, host, former := startReturningContainer(t)
-	require.NoError(t, host.Release(returningID).Wait().Err)
-	cluster.RunFor(time.Minute)
-	recipient := cluster.Hosts[4]
-	cluster.Partition([]*simulator.Host{host, recipient}, cluster.FilterHosts(func(other *simulator.Host) bool { return other != host && other != recipient }))
-	image := host.Disk.CopyImage()
-	require.NoError(t, recipient.Claim(former).Wait().Err)
-	host.ExcludeFromLedger()
-	host.CutPower()
-	cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
-	host.RestoreDisk(image)
-	waitForDeferral(t, cluster, host)
-	require.NotEqual(t, former, restartContainer(t, host))
+	for name, isReleasedInImage := range map[string]bool{"released in the image": true, "allocated in the image": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, host, former := startReturningContainer(t)
+			if isReleasedInImage {
+				require.NoError(t, host.Release(returningID).Wait().Err)
+			}
+			cluster.RunFor(time.Minute)
+			recipient := cluster.Hosts[4]
+			cluster.Partition([]*simulator.Host{host, recipient}, cluster.FilterHosts(func(other *simulator.Host) bool { return other != host && other != recipient }))
+			image := host.Disk.CopyImage()
+			require.NoError(t, host.Release(returningID).Wait().Err)
+			require.NoError(t, recipient.Claim(former).Wait().Err)
+			host.ExcludeFromLedger()
+			host.CutPower()
+			cluster.ReplaceCuts(func() { cluster.Isolate(recipient) })
+			host.RestoreDisk(image)
+			waitForDeferral(t, cluster, host)
+			require.NotEqual(t, former, restartContainer(t, host))
+		})
+	}
 }
 
 func TestCloneDoesNotReturnTheAddressOfItsOriginalsContainer(t *testing.T) {

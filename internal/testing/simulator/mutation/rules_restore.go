@@ -102,10 +102,8 @@ var restoreMutations = []Mutation{
 		Edit{"protocol/verification/verifier.go", "LacksCheckpoint = v.checkpoint.cancel != nil", "LacksCheckpoint = false"}),
 	removeTestedRule("deferral-ends-without-proof", selectVerificationTest("TestDeferralLastsUntil"),
 		Edit{"protocol/verification/deferral.go", "if d.stored.ProofEpoch != 0 || ", "if "}),
-	removeTestedRule("deferral-exempts-released-addresses", selectVerificationTest("TestImageDoesNotReturn"),
-		Edit{"core/allocator/former.go", " || !a.formers.allocatedAtStart.Contains(offset)", ""}),
-	removeTestedRule("clone-returns-former-addresses", selectVerificationTest("TestCloneDoesNotReturn"),
-		Edit{"core/allocator/former.go", "a.mayBeClone || ", ""}),
+	removeTestedRule("deferral-exempts-former-addresses", selectVerificationTest("TestImageDoesNotReturn|TestCloneDoesNotReturn"),
+		Edit{"core/allocator/former.go", "case a.holds.HasHold(hold.Deferred, former.Offset) && ", "case false && "}),
 	removeTestedRule("no-deferred-space", selectVerificationTest("SpaceLast|OriginalLast"),
 		returnEarly("core/allocator/deferral.go", "SetDeferred(spans []block.Span)", "")),
 }
