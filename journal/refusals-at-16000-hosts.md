@@ -30,3 +30,7 @@ All 94 refusals after more than 2 s were on the two starved machines. **No start
 - **Agreement after the heal took 30.3 s** on the machine with 54% steal, and 11.3 s on the other starved one. The zone that had been cut off took 6.3 s, and the median machine 1.7 s. The verdict passed because it uses a lower bound of that time.
 - **The faults cost more than on 40fa8bac:** 1.56% of a core and 31 kB/s per daemon, against 0.94% and 13.8. That run had no delay between the zones, other machines and slower waves. A host changed its parent 10 times in the measured phase, and pulled 4 records for each new one. We did not separate these causes.
 - **A destroyed host's space returned after 40 s** at the median. Most were destroyed in the mass failure, where the hosts that fell silent with them must answer first, so N675 probably delayed that too.
+
+## The second question
+
+**Do rebooted hosts still need 20 s to verify their state after the fixes of N675, and does the release's final protocol code stay safe at 16,000 hosts?** No run on one machine reproduced the 20 s, because the work of a boot grows with the fleet. The same trace and the same size of cluster answer it.
