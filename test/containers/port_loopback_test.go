@@ -48,6 +48,22 @@ func TestDaemonKeepsTheRouteLocalnetOfAChainedPortmap(t *testing.T) {
 	})
 }
 
+func TestForeignTranslationOfALoopbackClientMayTakeASourceThatIsNotLocal(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		const translatedSource, remoteAddress = "203.0.113.9", "203.0.113.1"
+		router := createUplink(t)
+		router.Run("sh", "-ec", "ip address add $0 dev lan; ip route add $1 via $2", remoteAddress, translatedSource, uplinkAddress)
+		serveSourceAddress(t, router)
+		host := startSingleHost(t, fleetBlock)
+		_, call := newVethContainer(t, "server")
+		call.fields = portMappings
+		host.attachContainer(call)
+		runCommand(t, "sh", "-ec", `busybox sysctl -w net.ipv4.conf.uplink.route_localnet=1
+			iptables -t nat -A OUTPUT -p tcp --dport 6000 -j DNAT --to $0:80; iptables -t nat -A POSTROUTING -d $0 -j SNAT --to $1`, remoteAddress, translatedSource)
+		require.Contains(t, runCommand(t, formatSourceRequest("127.0.0.1:6000")...), translatedSource)
+	})
+}
+
 func TestLoopbackClientBesideALateRouteChain(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		createUplink(t)

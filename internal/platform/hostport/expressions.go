@@ -114,10 +114,12 @@ func lookUpPort(name string, id uint32) expressions {
 			field{unix.NFTA_LOOKUP_SREG, unix.NFT_REG_2}, field{unix.NFTA_LOOKUP_DREG, unix.NFT_REG_2})...)
 }
 
-func matchLocalDestination() expressions {
+func matchLocalDestination() expressions { return compareDestinationWithLocal(unix.NFT_CMP_EQ) }
+
+func compareDestinationWithLocal(operator uint32) expressions {
 	load := newExpression("fib", nil, field{unix.NFTA_FIB_DREG, unix.NFT_REG_1},
 		field{unix.NFTA_FIB_RESULT, unix.NFT_FIB_RESULT_ADDRTYPE}, field{unix.NFTA_FIB_FLAGS, unix.NFTA_FIB_F_DADDR})
-	return compareLoaded(load, unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
+	return compareLoaded(load, operator, binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL))
 }
 
 // matchDestinationNAT matches a connection whose destination has been translated.

@@ -67,8 +67,10 @@ func buildLoopbackChains(canRewrite bool) []baseChain {
 
 	clearSource := rewriteAddress(sourceOffset, loadValue(unix.NFT_REG_1, unspecified))
 	restoreSource := slices.Concat(matchSource(family, unspecified), hasLoopbackClient, rewriteAddress(sourceOffset, loadClient))
-	// That is the address with which the request was masqueraded.
-	replaceDestination := rewriteAddress(destinationOffset, loadTrackedAddress(replyDirection, unix.NFT_CT_DST_IP))
+	// That is the address with which the request was masqueraded. Another program's source NAT can choose one that
+	// is not local, with which the reply would be forwarded, so the client's then returns at once.
+	replaceDestination := slices.Concat(rewriteAddress(destinationOffset, loadTrackedAddress(replyDirection, unix.NFT_CT_DST_IP)),
+		compareDestinationWithLocal(unix.NFT_CMP_NEQ), rewriteAddress(destinationOffset, loadClient))
 	return []baseChain{
 		// No rule can follow the translation of a first packet, so it loses its source before the mappings.
 		{name: localMappingChain, rules: []expressions{slices.Concat(isRequest, clearSource), jumpToChain(mappingChain), restoreSource}},
