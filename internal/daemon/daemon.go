@@ -96,6 +96,7 @@ func (d *Daemon) Wait(ctx context.Context) error {
 		case <-current.left:
 		case <-current.stale:
 		case <-current.moved:
+		case <-current.siteConflict:
 		case <-socketCheck.C:
 			if !d.needsRuntimeRestore() {
 				continue
@@ -111,6 +112,11 @@ func (d *Daemon) Wait(ctx context.Context) error {
 			d.logger.Info("left the cluster")
 			markerErr := renameio.WriteFile(api.GetLeftMarkerPath(d.config.Storage.DataDirectory), nil, 0o600)
 			return errors.Join(markerErr, d.shutDown("the host left the cluster"))
+		case wakeup.IsClosed(current.siteConflict) && ctx.Err() == nil:
+			d.logger.Warn("the cluster was founded with the site that this host had when it answered init")
+			if err := d.restartInstance(); err != nil {
+				return errors.Join(err, d.shutDown(""))
+			}
 		case wakeup.IsClosed(current.moved) && ctx.Err() == nil:
 			d.logger.Warn("the host's address has changed", "previous", current.advertised.Endpoint, "address", current.nextSeedRoute.Source)
 			if err := d.restartInstance(); err != nil {

@@ -75,6 +75,8 @@ type instance struct {
 	// allocationUpdates tells recordLastAlive whether the host may allocate.
 	allocationUpdates chan bool
 
+	// siteConflict is closed by node.Config.HandleSiteConflict.
+	siteConflict chan struct{}
 	// moved is closed, after nextSeedRoute is set, when the host's address has changed.
 	moved         chan struct{}
 	nextSeedRoute advertise.SeedRoute
@@ -93,7 +95,7 @@ func startInstance(config *Config, logger *slog.Logger, requestMetrics *metrics.
 		config: config, logger: logger, metrics: requestMetrics, loop: eventloop.Start(), store: store,
 		rejectionLog: rate.Sometimes{Interval: repeatedLogInterval},
 		verified:     make(chan struct{}), left: make(chan struct{}), stale: make(chan struct{}),
-		moved: make(chan struct{}), allocationUpdates: make(chan bool, maxPhaseChangeCount),
+		moved: make(chan struct{}), siteConflict: make(chan struct{}), allocationUpdates: make(chan bool, maxPhaseChangeCount),
 		advertised: advertise.Selector{
 			Configured: config.Advertise, Seeds: config.Seeds, DataDirectory: config.Storage.DataDirectory, Route: route,
 		},
@@ -159,6 +161,7 @@ func (i *instance) startNode(progress verification.Progress) error {
 			i.staleness = savedstate.CaptureStaleness(i.node, reason)
 			close(i.stale)
 		},
+		HandleSiteConflict: func() { close(i.siteConflict) },
 	}, i.environment, i.transport)
 	if err := i.transport.ListenForDatagrams(i.node.Overlay, i.config.VXLANPort); err != nil {
 		i.logger.Info("continuing without datagrams, so a request for another host's address needs a connection", "reason", err)

@@ -77,6 +77,9 @@ type Config struct {
 	// restored state is an old copy. The allocator is already closed. The driver
 	// must stop this node, archive its state and start an empty one.
 	HandleStale func(reason string)
+	// HandleSiteConflict, if not nil, is called once, on the loop, when the first state names the host
+	// in the site of an earlier start. The driver must start the node again from its saved state.
+	HandleSiteConflict func()
 	// SaveProgress, if not nil, receives on the loop each progress after verification.Pending.
 	SaveProgress func(verification.Progress)
 	SyncLog      changecount.SyncLog
@@ -221,6 +224,7 @@ func (n *Node) Start(progress verification.Progress) error {
 	}
 	self := n.Peer()
 	n.Allocator.SetSite(n.config.Site)
+	n.watchFoundingSite()
 	n.startPartialReplica(hasNewNodeID)
 	n.startGate()
 	n.Membership.Subscribe(n.Endpoints.ScheduleAnnouncement)
