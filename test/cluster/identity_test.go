@@ -19,24 +19,6 @@ import (
 	"ringlet/internal/testing/testbed/localapi"
 )
 
-// installImage gives a stopped host the data directory in source as a disk image
-// would: every local check passes, and the runtime directory is empty.
-func (f *fixture) installImage(host *cluster.Host, source string) {
-	require.NoError(f.t, host.EraseState())
-	require.NoError(f.t, cluster.ReplaceDirectory(host.DataDirectory, source))
-	_, err := host.RunCommand(f.newContext(), "adopt-state", "--data-dir", host.DataDirectory)
-	require.NoError(f.t, err)
-	// An image has no trace of the adoption, so it can pass as a recent one.
-	require.NoError(f.t, os.Remove(filepath.Join(host.DataDirectory, "long-downtime")))
-	f.forgetContainers(host)
-}
-
-func (f *fixture) captureImage(host *cluster.Host) string {
-	image := f.t.TempDir()
-	require.NoError(f.t, cluster.ReplaceDirectory(image, host.DataDirectory))
-	return image
-}
-
 // ageDisk makes the last use of a stopped host's disk an hour ago.
 func (f *fixture) ageDisk(host *cluster.Host) {
 	path := filepath.Join(host.DataDirectory, savedstate.LastAliveFileName)

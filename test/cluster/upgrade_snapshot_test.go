@@ -2,9 +2,10 @@ package cluster_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/testing/knownbug"
@@ -13,7 +14,7 @@ import (
 
 // startUpgradedCluster returns three upgraded hosts, and an image of a3 with the executable of the latest release,
 // which takes its peers' refusal for silence.
-func startUpgradedCluster(t *testing.T) (f *fixture, image string) {
+func startUpgradedCluster(t *testing.T) (f *fixture, image diskImage) {
 	f = startReleasedCluster(t, 3)
 	image = f.captureImage(f.FindHost("a3"))
 	for _, host := range f.Hosts() {
@@ -23,7 +24,7 @@ func startUpgradedCluster(t *testing.T) (f *fixture, image string) {
 	return f, image
 }
 
-func (f *fixture) bootReleasedImage(host *cluster.Host, image string) {
+func (f *fixture) bootReleasedImage(host *cluster.Host, image diskImage) {
 	f.installImage(host, image)
 	host.RollBack()
 	require.NoError(f.t, host.Start(f.newContext()))
@@ -37,12 +38,17 @@ func TestImageFromBeforeTheUpgradeIsSetAsideAfterTheRaise(t *testing.T) {
 	f.requireWholeBlockUsable(peer)
 
 	f.bootReleasedImage(restored, image)
-	f.waitUntil(func(t *assert.CollectT) {
+	for ctx := f.newContext(); ; time.Sleep(time.Millisecond) {
 		status, err := restored.GetStatus()
-		require.NoError(t, err)
-		require.Equal(t, "waiting", status.State)
-		require.Empty(t, status.HostID)
-	})
+		require.False(t, status.IsServing(), "the image serves as %s", status.HostID)
+		if err == nil && status.State == "waiting" && status.HostID == "" {
+			break
+		}
+		require.NoError(t, ctx.Err(), "the image is not set aside: status %+v, error %v", status, err)
+	}
+	archives, err := filepath.Glob(filepath.Join(restored.DataDirectory, "set-aside-*-stale"))
+	require.NoError(t, err)
+	require.Len(t, archives, 1)
 	require.NoError(t, restored.Kill())
 }
 
