@@ -29,7 +29,10 @@ func (f *fakeAPIServer) relabelNode(site string, isThrottling bool) {
 
 func (n *testNode) runOffline(running *testPod, subcommand string) {
 	offline := newOfflineCommand(running.options)
-	offline.SetArgs([]string{n.executableDirectory + "/ringlet", subcommand, "--data-dir", running.options.dataDirectory, "--runtime-dir", running.options.runtimeDirectory})
+	offline.SetArgs([]string{
+		n.executableDirectory + "/ringlet", subcommand, "--data-dir", running.options.dataDirectory,
+		"--runtime-dir", running.options.runtimeDirectory, "--location-dir", n.getLocationDirectory(),
+	})
 	require.NoError(n.t, offline.ExecuteContext(n.t.Context()))
 }
 

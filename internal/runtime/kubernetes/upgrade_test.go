@@ -62,12 +62,16 @@ func newTestNode(t *testing.T, fake *fakeAPIServer, number int, executableDirect
 	return &testNode{t, fake, fake.getNodeAddress(number), directory, executableDirectory}
 }
 
+func (n *testNode) getLocationDirectory() string { return n.directory + "/location" }
+
 func (n *testNode) startPod(spec podSpec) *testPod {
 	directory := n.t.TempDir()
 	for _, name := range append([]string{"ringlet"}, cniconfig.PluginNames...) {
 		script := spec.pluginScript
 		if name == "ringlet" {
-			script = "export RINGLET_SCAN=off RINGLET_CIDR=${RINGLET_CIDR:-198.51.100.0/24}\n" + spec.ringletScript
+			// The default location-dir of the chart's pods applies only to the default runtime-dir.
+			script = "export RINGLET_SCAN=off RINGLET_CIDR=${RINGLET_CIDR:-198.51.100.0/24} " +
+				"RINGLET_LOCATION_DIR=${RINGLET_LOCATION_DIR:-'" + n.getLocationDirectory() + "'}\n" + spec.ringletScript
 		}
 		// A file that this process had open for writing could be busy in a concurrent fork.
 		write := exec.Command("install", "/dev/stdin", filepath.Join(directory, name))
