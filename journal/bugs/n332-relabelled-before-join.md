@@ -16,4 +16,4 @@
 
 **Second fix.** The agent polls the label, so a join within about 23 s of the change still used the former one. Since the fix of [N358](n358-joiner-with-a-state-keeps-site.md), such a host leaves and joins again before its first pod.
 
-**Still open.** The node keeps the former site if it cannot read the label at its admission. It then sees the same as a node whose label has not changed, and that node must serve during an outage of the API server, as the failed attempt showed. Once it has pods, a move would take their addresses. The same holds for a cluster's only host, which cannot leave, and for a pod that restarts in the instant of the admission. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.
+**Still open.** The node keeps the former site if it cannot read the label at its admission. It then sees the same as a node whose label has not changed, and that node must serve during an outage of the API server, as the failed attempt showed. Once it has pods, a move would take their addresses. The same holds for a cluster's only host, which cannot leave, and for a pod that restarts in the instant of the admission. By the code, that instant lasts until the daemon has recorded the leave: an agent that is killed just after it has written its marker leaves a member that the next agent has not seen joining, so that one removes the marker. The expected failure is `TestNodeJoinsTheSiteOfALabelThatItCannotRead`.
