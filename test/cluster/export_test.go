@@ -1,9 +1,12 @@
 package cluster_test
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ringlet/internal/testing/testbed/localapi"
 )
 
 // Site b has lost four of its seven hosts, which are all voters, and site a runs out of space.
@@ -25,6 +28,11 @@ func TestSiteWithoutQuorumKeepsItsFreeAddresses(t *testing.T) {
 		f.exhaustSpace(requesters...)
 	}
 	require.GreaterOrEqual(t, sumFree(), initialCount*9/10)
+	// A survivor that has noticed the loss offers nothing, so only a static request is certain to start an export.
+	owned := f.startContainer(survivors[0], netip.Addr{})
+	require.Equal(t, localapi.OK, owned.Outcome, owned.Message)
+	f.releaseContainers(survivors[0])
+	require.NotEqual(t, localapi.OK, f.startContainer(requesters[0], owned.Address).Outcome)
 	var output string
 	for _, host := range survivors {
 		f.startContainers(host, 40)

@@ -118,6 +118,7 @@ func TestOnlyAPoolWithTheOptionIsMasqueraded(t *testing.T) {
 		require.Equal(t, addresses[1], getSourceAddress(pooled, "["+ipv6Router+"]"))
 		host.runRinglet("pool", "add", poolName, poolCIDR, "--masquerade")
 		waitUntil(t, "the pool is masqueraded", func() bool { return getSourceAddress(pooled, routerAddress) == uplinkAddress })
-		require.Equal(t, ipv6Uplink, getSourceAddress(pooled, "["+ipv6Router+"]"))
+		// Each family has its own transaction.
+		waitUntil(t, "its IPv6 range is masqueraded", func() bool { return getSourceAddress(pooled, "["+ipv6Router+"]") == ipv6Uplink })
 	})
 }
