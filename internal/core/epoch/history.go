@@ -15,14 +15,11 @@ const (
 type history[Entry any] int
 
 // decodeExtension returns the zero value if the extension is absent or malformed.
-func decodeExtension[T any](extensions codec.Extensions, key int) (zero T) {
-	if encoded := extensions[key]; encoded != nil {
-		// value is on the heap, so an absent key must not declare it.
-		if value := new(T); codec.Decode(encoded, value) == nil {
-			return *value
-		}
+func decodeExtension[T any](extensions codec.Extensions, key int) (value T) {
+	if encoded := extensions[key]; encoded == nil || codec.Decode(encoded, &value) != nil {
+		return *new(T)
 	}
-	return zero
+	return value
 }
 
 func (h history[Entry]) listEntries(e *Epoch) (entries []Entry) {

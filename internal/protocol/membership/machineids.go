@@ -25,8 +25,7 @@ func (i *machineIDIndex) getShared() map[string]bool {
 // needsRecording reports whether a member of newest has a shared machine ID that newest
 // does not list, or only the archive shows that some member has one.
 func (i *machineIDIndex) needsRecording(newest *epoch.Epoch) bool {
-	isEmpty := len(newest.Members)+len(newest.SharedMachineIDs) == 0
-	return len(i.archiver.earlierHolders) > 0 || !isEmpty && len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
+	return len(i.archiver.earlierHolders) > 0 || len(i.getShared()) > 0 && !slices.Equal(newest.SelectMachineIDs(i.getShared()), newest.SharedMachineIDs)
 }
 
 // isIdentifiable reports whether an inventory's answer about member can only mean that host. A row

@@ -227,10 +227,6 @@ func (s *scheduler) scheduleRound() {
 		earliest = max(earliest, s.nextRequestedRoundAt-batchDelay)
 	}
 	delay := batchDelay + max(0, earliest-s.environment.Now())
-	// The sender has paced a request, and a follow-up is as late as its round. A joiner or a leave may wait for either.
-	if isPaced := s.pollCount == 0 && (reason == reasonRequest || reason == reasonFollowUp); !isPaced && !s.hasAdmission && reason != reasonTakeover {
-		delay += s.computeEmptyDomainDelay(newest)
-	}
 	delay += s.scaleTimeout(coordinatorStagger) * time.Duration(newest.Voters.Index(s.self.Node))
 	if reason == reasonReboot {
 		delay += rebootRoundDelay
@@ -338,14 +334,7 @@ func (s *scheduler) completeResult(result *epoch.PollResult) {
 // Unlike findRoundReason, it reads neither the ring nor the other domains' tables.
 func (s *scheduler) isAffectedBy(changed *epoch.Epoch, delta *epoch.Delta) bool {
 	newest := s.getNewestEpoch()
-	if delta == nil || delta.Plan != nil || changed.Site == newest.Site || s.replica.HasUnreleasedClosure() {
-		return true
-	}
-	// The domains of retired sites would otherwise each read all others after each of their rounds.
-	if len(newest.Members)+len(changed.Members)+len(delta.Removed)+len(delta.Records) == 0 {
-		return false
-	}
-	if s.pollCount > 0 {
+	if delta == nil || delta.Plan != nil || changed.Site == newest.Site || s.pollCount > 0 || s.replica.HasUnreleasedClosure() {
 		return true
 	}
 	machineIDs := make(map[string]bool)

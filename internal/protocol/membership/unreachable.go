@@ -1,9 +1,7 @@
 package membership
 
 import (
-	"cmp"
 	"maps"
-	"slices"
 	"time"
 
 	"ringlet/internal/core/backoff"
@@ -18,10 +16,6 @@ const (
 	domainReportDelay    = 500 * time.Millisecond
 	maxDomainReportDelay = 8 * time.Second
 	reportJitter         = 50 * time.Millisecond
-	// One host can vote in the domains of all retired sites. Beyond the first unpacedDomainCount
-	// domains, those without members begin their rounds emptyDomainInterval apart.
-	unpacedDomainCount  = 16
-	emptyDomainInterval = 100 * time.Millisecond
 )
 
 // suspect is a host that this host has failed to dial. It may still answer
@@ -61,7 +55,7 @@ func (h *unreachableReporter) handleReachabilityChange(node hostid.Node) {
 		if h.shouldReport(newest, node) {
 			isReported = true
 			d := h.domains.getDomain(newest.Domain)
-			earliest := max(now+h.computeEmptyDomainDelay(newest), d.notices.earliestReport, d.scheduler.roundExpiry)
+			earliest := max(now, d.notices.earliestReport, d.scheduler.roundExpiry)
 			d.notices.reportTask.ScheduleWithin(earliest - now + h.environment.DrawDelay(reportJitter+computeJitterWindow(newest)))
 		}
 	}
@@ -69,17 +63,6 @@ func (h *unreachableReporter) handleReachabilityChange(node hostid.Node) {
 		state.earliestReport = now + backoff.Policy{Initial: suspectReportDelay, Limit: maxRoundDelay}.ComputeDelay(state.reportCount)
 		state.reportCount++
 	}
-}
-
-// computeEmptyDomainDelay returns how long a round after newest waits. It is 0 if a member, the address plan or a recovery needs that domain.
-func (p *process) computeEmptyDomainDelay(newest *epoch.Epoch) time.Duration {
-	if len(newest.Members) > 0 || newest.Domain == p.replica.Plan().Domain || p.replica.HasUnreleasedClosure() {
-		return 0
-	}
-	index, _ := slices.BinarySearchFunc(p.replica.Epochs(), newest.Domain, func(other *epoch.Epoch, domain hostid.Domain) int {
-		return cmp.Compare(other.Domain, domain)
-	})
-	return time.Duration(max(0, index-unpacedDomainCount)) * emptyDomainInterval
 }
 
 // shouldReport reports whether a failed dial to node calls for a round after newest. A remote site with enough
