@@ -1,4 +1,4 @@
-# N697: the tunnel sent from an address of its host that peers did not admit
+# N697: the tunnel sent from an address of its host that peers did not admit (partly open)
 
 **Found by.** A model that acted as a tester, on real daemons. Commit 6a547762 has it too.
 
@@ -6,10 +6,12 @@
 
 **Cause.** Without an answer, the host took the kernel's source for a peer. With several addresses, each host took the first.
 
-**Fix.** Hosts admit every address of a member's name that has the family of the selected one. A host sends from a local address of its own name. Until that has resolved, it uses a local address from the installed set of members, which a restart already kept.
+**Fix.** Until its own name has resolved, a host uses a local address from the installed set of members, which a restart already kept.
 
 **Alternative.** All hosts could select the lowest address. That changes the address of a name that works today, so upgraded and other hosts would disagree, and the lowest may be unreachable.
 
-**Cost.** Each further address of a name is one more member in the firewall, with its host route. A host of 6a547762 still admits only one. Hosts still disagree if a name server gives each another subset, or if they prefer different families.
+**Failed attempt, for several addresses.** Commit 0b247f7a made every address of a name a member. Each then got a tunnel route too, which cut containers off from it ([N717](n717-second-address-gets-a-tunnel-route.md)), so that half is undone. Admitting the further addresses without routing them needs a second set in the firewall, and was not built. It would not help if they are on different interfaces.
 
-**Tests.** `TestRestartWithoutDNSKeepsASecondaryAddressAsTheSource` and `TestEveryAddressOfANameIsAMemberAndALocalOneIsTheSource`. `TestNameKeepsItsAddressUntilALookupReplacesIt` now expects a change for an added address.
+**Cost.** None.
+
+**Tests.** `TestRestartWithoutDNSKeepsASecondaryAddressAsTheSource`. `TestTunnelAdmitsEveryAddressOfAName` is the expected failure.

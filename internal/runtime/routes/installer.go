@@ -237,13 +237,12 @@ func (i *installer) addNextHop(local api.HostRoutes) error {
 	if i.hasNextHop || !slices.ContainsFunc(local.CIDRs, isIPv6) {
 		return nil
 	}
-	addresses := i.names.listAddresses(local.Endpoint)
-	address := addresses[0]
+	address := i.names.getAddress(local.Endpoint)
 	_, parseErr := netip.ParseAddrPort(local.Endpoint)
 	switch isOnLink := !address.IsLoopback() && i.findPath(address).IsLocal; {
 	case isOnLink && address.Is4():
 		i.hasNextHop = true
-		return i.table.AddNextHops(func(candidate netip.Prefix) bool { return slices.Contains(addresses, candidate.Addr()) })
+		return i.table.AddNextHops(func(candidate netip.Prefix) bool { return candidate.Addr() == address })
 	case !isOnLink && parseErr != nil && address.IsValid():
 		// Peers resolve the name differently, as with 127.0.1.1 in /etc/hosts, and may get any address of a link.
 		i.hasNextHop = true

@@ -10,21 +10,20 @@ import (
 
 // memberAddresses holds the addresses from which members send. Two identities of one machine share an address.
 type memberAddresses struct {
-	addressesByID  map[string][]netip.Addr
+	addressByID    map[string]netip.Addr
 	countByAddress map[netip.Addr]int
 }
 
 // applyChanges returns the addresses that ownership has added and removed. An address is in at most one of the lists.
 func (m *memberAddresses) applyChanges(
 	ownership Ownership,
-	resolve func(endpoint string) []netip.Addr,
+	resolve func(endpoint string) netip.Addr,
 ) (added, removed []netip.Addr) {
-	if ownership.HasAllMembers || m.addressesByID == nil {
-		m.addressesByID, m.countByAddress = map[string][]netip.Addr{}, map[netip.Addr]int{}
+	if ownership.HasAllMembers || m.addressByID == nil {
+		m.addressByID, m.countByAddress = map[string]netip.Addr{}, map[netip.Addr]int{}
 	}
 	wasMember := map[netip.Addr]bool{}
 	changeCount := func(address netip.Addr, difference int) {
-		address = address.WithZone("")
 		if _, isRecorded := wasMember[address]; !isRecorded && address.IsValid() {
 			wasMember[address] = m.countByAddress[address] > 0
 		}
@@ -33,15 +32,13 @@ func (m *memberAddresses) applyChanges(
 		}
 	}
 	for _, member := range ownership.Members {
-		for _, previous := range m.addressesByID[member.ID] {
+		if previous, isKnown := m.addressByID[member.ID]; isKnown {
+			delete(m.addressByID, member.ID)
 			changeCount(previous, -1)
 		}
-		delete(m.addressesByID, member.ID)
 		if member.Endpoint != "" {
-			m.addressesByID[member.ID] = resolve(member.Endpoint)
-		}
-		for _, address := range m.addressesByID[member.ID] {
-			changeCount(address, 1)
+			m.addressByID[member.ID] = resolve(member.Endpoint).WithZone("")
+			changeCount(m.addressByID[member.ID], 1)
 		}
 	}
 	for address, wasPresent := range wasMember {

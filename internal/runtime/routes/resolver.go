@@ -30,13 +30,11 @@ type resolver struct {
 
 type resolvedName struct {
 	address netip.Addr
-	// answer holds the addresses of the latest answer that have the family of address, in ascending order.
-	answer []netip.Addr
 	// isUsed means that the name was asked for since the last expireNames.
 	isUsed, isLookupRunning bool
 }
 
-// newResolver returns a resolver that calls notify when an endpoint's addresses have changed.
+// newResolver returns a resolver that calls notify when an endpoint's address has changed.
 func newResolver(parent context.Context, notify func()) *resolver {
 	ctx, cancel := context.WithCancel(parent)
 	return &resolver{ctx: ctx, cancel: cancel, notify: notify, slots: semaphore.NewWeighted(maxConcurrentLookups), entries: map[string]*resolvedName{}}
@@ -68,18 +66,6 @@ func (r *resolver) getAddress(endpoint string) netip.Addr {
 	return entry.address
 }
 
-// listAddresses returns the addresses that other hosts' getAddress may have selected for endpoint, because
-// a name server can give each host another order. The first is that of getAddress, which may be zero or occur again.
-func (r *resolver) listAddresses(endpoint string) []netip.Addr {
-	addresses := []netip.Addr{r.getAddress(endpoint)}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if entry := r.entries[endpoint]; entry != nil {
-		addresses = append(addresses, entry.answer...)
-	}
-	return addresses
-}
-
 // lookUpHost retries until the next audit is near, and then returns nil.
 func (r *resolver) lookUpHost(host string) []netip.Addr {
 	for delay := retryDelay; delay < auditInterval && r.slots.Acquire(r.ctx, 1) == nil; delay *= 2 {
@@ -99,24 +85,13 @@ func (r *resolver) recordAddresses(endpoint string, entry *resolvedName, address
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	entry.isLookupRunning = false
-	if len(addresses) == 0 {
-		return
-	}
-	for index := range addresses {
-		addresses[index] = addresses[index].Unmap()
-	}
-	selected := entry.address
-	if !slices.Contains(addresses, selected) {
-		selected = addresses[0]
-	}
-	addresses = slices.DeleteFunc(addresses, func(address netip.Addr) bool { return address.Is4() != selected.Is4() })
-	if slices.SortFunc(addresses, netip.Addr.Compare); slices.Equal(addresses, entry.answer) {
+	if len(addresses) == 0 || slices.ContainsFunc(addresses, func(address netip.Addr) bool { return address.Unmap() == entry.address }) {
 		return
 	}
 	if r.changed == nil {
 		r.changed = map[string]bool{}
 	}
-	entry.address, entry.answer, r.changed[endpoint] = selected, addresses, true
+	entry.address, r.changed[endpoint] = addresses[0].Unmap(), true
 	r.notify()
 }
 
@@ -141,7 +116,7 @@ func (r *resolver) collectEndpoints() map[string]bool {
 	return endpoints
 }
 
-// takeChangedEndpoints returns the endpoints whose addresses have changed since its last call.
+// takeChangedEndpoints returns the endpoints whose address has changed since its last call.
 func (r *resolver) takeChangedEndpoints() (changed map[string]bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

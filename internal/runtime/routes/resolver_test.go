@@ -19,8 +19,7 @@ func TestNameKeepsItsAddressUntilALookupReplacesIt(t *testing.T) {
 	}{
 		{[]netip.Addr{first}, first, true},
 		{nil, first, false},
-		{[]netip.Addr{second, first}, first, true},
-		{[]netip.Addr{first, netip.MustParseAddr("2001:db8::1"), second}, first, false},
+		{[]netip.Addr{second, first}, first, false},
 		{[]netip.Addr{second}, second, true},
 	} {
 		names.recordAddresses(endpoint, entry, step.answer)

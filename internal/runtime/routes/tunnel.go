@@ -79,7 +79,7 @@ func (i *installer) updateTunnel(ownership Ownership, isReload, mayBeDamaged boo
 	if ownership.Foreign != nil {
 		t.foreign = *ownership.Foreign
 	}
-	added, removed := t.members.applyChanges(ownership, i.names.listAddresses)
+	added, removed := t.members.applyChanges(ownership, i.names.getAddress)
 	if ownership.HasAllMembers {
 		t.uplinks = map[int]routetable.Link{}
 		t.members.keepUnresolved()
@@ -175,11 +175,11 @@ func (i *installer) recordUplink(address netip.Addr) {
 	}
 }
 
-// selectHostAddress prefers a local address of the host's own name. While that has not resolved, members includes the
+// selectHostAddress prefers the address of the host's own name. While that has not resolved, members includes the
 // installed ones, and so its earlier addresses. The last resort is the kernel's source for a peer, because the name may
 // resolve to a loopback address.
 func (i *installer) selectHostAddress(members []netip.Addr) (hostAddress, source netip.Addr) {
-	candidates := i.names.listAddresses(i.config.Endpoint)
+	candidates := []netip.Addr{i.names.getAddress(i.config.Endpoint)}
 	if hostAddress = candidates[0]; !hostAddress.IsValid() {
 		candidates = members
 	}

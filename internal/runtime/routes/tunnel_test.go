@@ -1,14 +1,16 @@
 package routes
 
 import (
-	"cmp"
+	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/platform/netwatch"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/prerequisite"
 )
 
@@ -158,29 +160,33 @@ func TestRestartWithoutDNSKeepsASecondaryAddressAsTheSource(t *testing.T) {
 	}
 }
 
-// N697
-func TestEveryAddressOfANameIsAMemberAndALocalOneIsTheSource(t *testing.T) {
+// newFixtureWithPeerName returns a fixture whose peer advertises a name with the addresses 198.51.100.102 and 198.51.100.2.
+func newFixtureWithPeerName(t *testing.T) *fixture {
 	f := newTunnelFixture(t)
-	f.config.Endpoint, f.peer.Endpoint = "local.test:6790", "peer.test:6790"
+	f.peer.Endpoint = "peer.test:6790"
 	f.ownership.Members = []Member{{"local", f.config.Endpoint}, {"peer", f.peer.Endpoint}}
-	setAnswer := func(endpoint string, texts ...string) {
-		var addresses []netip.Addr
-		for _, text := range texts {
-			addresses = append(addresses, netip.MustParseAddr(text))
-		}
-		f.names.entries[endpoint] = cmp.Or(f.names.entries[endpoint], &resolvedName{isUsed: true})
-		f.names.recordAddresses(endpoint, f.names.entries[endpoint], addresses)
-	}
-	setAnswer(f.config.Endpoint, "192.0.2.77", "192.0.2.1")
-	setAnswer(f.peer.Endpoint, "198.51.100.102", "198.51.100.2")
+	entry := &resolvedName{isUsed: true}
+	f.names.entries[f.peer.Endpoint] = entry
+	f.names.recordAddresses(f.peer.Endpoint, entry, []netip.Addr{netip.MustParseAddr("198.51.100.102"), netip.MustParseAddr("198.51.100.2")})
 	f.restart()
 	f.requireRoutes(localRoute, "10.32.2.0/24 nhid .* src 192.0.2.1 dst 198.51.100.102")
-	require.Regexp(t, `(?s)198.51.100.2\b.*198.51.100.102`, f.runScript("nft list set ip ringlet_vxlan members"))
+	return f
+}
 
-	setAnswer(f.peer.Endpoint, "198.51.100.102")
-	f.ownership.HasAllMembers, f.ownership.Members = false, f.ownership.Members[1:]
-	f.applyChanges(netwatch.Changes{})
-	require.NotRegexp(t, `198.51.100.2\b`, f.runScript("nft list set ip ringlet_vxlan members"))
+// The peer may have received its own addresses in the other order, and send from the second.
+func TestTunnelAdmitsEveryAddressOfAName(t *testing.T) {
+	var violation error
+	if members := newFixtureWithPeerName(t).runScript("nft list set ip ringlet_vxlan members"); !strings.Contains(members, "198.51.100.2,") {
+		violation = fmt.Errorf("the second address is not admitted: %s", members)
+	}
+	knownbug.ExpectFailure(t, "N697", violation, "is not admitted")
+}
+
+// N717
+func TestSecondAddressOfANameGetsNoTunnelRoute(t *testing.T) {
+	routes := newFixtureWithPeerName(t).runScript("ip route show table all")
+	require.Regexp(t, `(?m)^198.51.100.102 `, routes)
+	require.NotRegexp(t, `(?m)^198.51.100.2 `, routes)
 }
 
 // N698
