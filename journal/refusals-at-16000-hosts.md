@@ -34,3 +34,28 @@ All 94 refusals after more than 2 s were on the two starved machines. **No start
 ## The second question
 
 **Do rebooted hosts still need 20 s to verify their state after the fixes of N675, and does the release's final protocol code stay safe at 16,000 hosts?** No run on one machine reproduced the 20 s, because the work of a boot grows with the fleet. The same trace and the same size of cluster answer it.
+
+The same trace ran on 72d3e353, once, with its own key, for about 190 core-hours. Zones a and b, c to e, and f to h formed the regions. The machines lost 6% of their time to steal, and the worst 54%.
+
+**We cut the power 7 s late,** at 100.4 s, and the daemons started again 14 to 19 s later. The trace cuts those eight machines off at 93 s, so for 7 s their hosts went through the burst with only their own machine's peers. The two runs therefore differ in more than the code.
+
+**There was no duplicate among 1.35 million addresses, no loss in a million checks, and no leak.** `refusal` failed again, with 1,080 refusals, of which the checker calls 419 needless.
+
+| Refusals | Cause | Slowest, s | Bug |
+|---|---|---|---|
+| 510 | The host had rebooted, and was verifying its state | 2.6 | N675 |
+| 372 | Bursting hosts of the eight machines, in the 7 s after their cut | 3.0 | By their time and place N178, not traced |
+| 141 | A static address whose owner did not grant it. All were between 90 and 130 s or during the split; we did not check each owner. | 1.5 | |
+| 37 | One host that had resumed from its pause 0.2 s earlier, on a machine with 4% steal | 1.3 | Not traced. The simulator's tests of resumed hosts do not show it. |
+| 19 | A late event loop or request, 17 of them on two machines with 28% and 46% steal | 3.3 | N564 |
+| 1 | A static request on a host that was still suspended after its reboot | 1.5 | |
+
+| Measure | 6cb27858 | 72d3e353 |
+|---|---|---|
+| From a reboot to serving, median; slowest, s | 20.4; 36.1 | 6.5; 13.8 |
+| Refusals of hosts that were verifying | 2,395 | 510 |
+| From a destruction to the reclaim, median, s | 39.5 | 29.4 |
+| Agreement after the heal, s | 30.3 | 21.8 |
+| Sent per daemon, kB/s | 31.0 | 26.4 |
+
+So N675 is narrowed, but a host that boots beside 114 others on 8 cores still needs over 5 s.

@@ -99,6 +99,22 @@ func TestCheckUnderLoadPassesWhileABlockIsAdded(t *testing.T) {
 	require.NoError(t, checkDuringPlanChange(t, block.Change{AddedBlock: &added}))
 }
 
+func TestCheckFindsAMissingRecordWhileABlockIsAdded(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.hosts[4].mergeGrant(40000, fleet.hosts[4].id)
+	added, err := block.New(netip.MustParsePrefix("10.8.0.0/14"), netip.Addr{}, nil)
+	require.NoError(t, err)
+	next, err := fleet.hosts[0].state.Plan().Apply(block.Change{AddedBlock: &added})
+	require.NoError(t, err)
+	next.Revision++
+	fleet.scheduler.AfterFunc(convergenceTimeout/3, func() {
+		for _, host := range fleet.hosts {
+			require.NoError(t, host.state.StorePlan(next, replica.Local))
+		}
+	})
+	require.Equal(t, []api.Host{fleet.hosts[4].self.Host}, runOperation(fleet, fleet.hosts[0].Check).Disagreeing)
+}
+
 // N706
 func TestCheckPassesWhileEitherHostLagsByLessThanTheConvergenceTimeout(t *testing.T) {
 	t.Parallel()

@@ -248,8 +248,8 @@ func (c *check) reportResult() {
 		c.latestCheck = nil
 	}
 	result := c.buildResult()
-	// An added block moves the segments, so compareBounds cannot clear any host. block.MaxBlockCount limits the repetitions.
-	if !result.HasPassed && !result.HasFindings && c.state.Plan().Size() > c.initialPlan.Size() {
+	// An added block moves the segments, so the passes prove no agreement. block.MaxBlockCount limits the repetitions.
+	if !result.HasFindings && c.state.Plan().Size() > c.initialPlan.Size() {
 		c.startCheck(c.done)
 		return
 	}
