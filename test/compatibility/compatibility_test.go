@@ -76,6 +76,8 @@ type hostState struct {
 	Replayed *replayedState `json:"replayed,omitempty"`
 	// Version5 is nil before cluster version 5.
 	Version5 *version5State `json:"version_5,omitempty"`
+	// Version6 is nil before cluster version 6.
+	Version6 *version6State `json:"version_6,omitempty"`
 	// HasLeft means that the host has left the cluster. Of the other fields, only Name and Endpoint are then set.
 	HasLeft bool `json:"has_left,omitempty"`
 }
@@ -190,12 +192,19 @@ func restoreHosts(t *testing.T, fixtureDirectory string) (hosts []*daemontest.Ho
 			require.Equal(t, expected.Version5, readVersion5State(t, copySavedHost(t, fixtureDirectory, expected), getRecordPath(fixtureDirectory, expected.Name)))
 			expected.Version5 = nil
 		}
+		if expected.Version6 != nil {
+			require.Equal(t, expected.Version6, readVersion6State(t, copySavedHost(t, fixtureDirectory, expected)))
+			expected.Version6 = nil
+		}
 		for index, member := range expected.Members {
 			// The first release stored the machine ID, but its API omitted it.
 			expected.Members[index].MachineID = cmp.Or(member.MachineID, "machine-"+member.Name)
 		}
 		if saved := expected.Version2; saved != nil {
-			plan = saved.Plan
+			// A host that stopped early lacks the later changes of the plan.
+			if len(hosts) == 0 {
+				plan = saved.Plan
+			}
 			if saved.ReleasedPin.IsValid() {
 				requireAllocatedLast(t, startSavedHost(t, fixtureDirectory, expected), saved.ReleasedPin)
 				saved.ReleasedPin = netip.Addr{}
@@ -295,6 +304,14 @@ func listUsableAddresses(plan api.Plan, pool string) map[netip.Addr]bool {
 func requireWholePlanUsable(t *testing.T, plan api.Plan, joiner *daemontest.Host, others []*daemontest.Host) {
 	requireWholePoolUsable(t, plan, "", joiner, others)
 	for _, pool := range plan.Pools {
+		if pool.IsChanging() {
+			// A repeated addition finishes the one that the fixture began.
+			addition := api.PoolAddition{Name: pool.Name, CIDR: pool.Ranges[0].CIDR}
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+				_, err := client.Post[api.PoolChangeResult](t.Context(), joiner.Client, api.PoolAddPath, addition)
+				require.NoError(attempt, err)
+			}, waitTimeout, pollInterval)
+		}
 		requireWholePoolUsable(t, plan, pool.Name, joiner, others)
 	}
 }

@@ -107,6 +107,7 @@ func TestGenerateFixture(t *testing.T) {
 	saveFixture(t, outputDirectory, append(slices.Clone(survivors), leaver), states)
 	savePortMappings(t, outputDirectory)
 	requireVersion5Content(t, founder, states[0].Version5)
+	require.NotEmpty(t, states[0].Version6.PinnedAddresses)
 }
 
 // waitUntilRingIsStable returns once the ring of host has not changed for idleDuration.
@@ -211,9 +212,11 @@ func listEntryKinds(t *testing.T, host *daemontest.Host) (kinds []uint8) {
 func stopHosts(t *testing.T, hosts ...*daemontest.Host) (states []hostState) {
 	for _, host := range hosts {
 		state := getHostState(t, host)
+		if _, isHeld := state.Allocations[spooledID]; isHeld {
+			state.FreeCount++
+		}
 		delete(state.Allocations, spooledID)
 		state.Version2.Allocations = slices.DeleteFunc(state.Version2.Allocations, func(allocation api.Allocation) bool { return allocation.ID == spooledID })
-		state.FreeCount++
 		states = append(states, state)
 	}
 	for _, host := range hosts {
@@ -234,6 +237,7 @@ func saveFixture(t *testing.T, outputDirectory string, hosts []*daemontest.Host,
 		if !states[index].HasLeft {
 			states[index].Replayed = replayLog(t, host)
 			states[index].Version5 = readVersion5State(t, host, findLocationRecord(t, host))
+			states[index].Version6 = readVersion6State(t, host)
 			t.Logf("entry kinds of %s: % x", host.Config.Name, listEntryKinds(t, host))
 			require.NoError(t, spool.LocateDurable(host.Config.Storage.RuntimeDirectory).WriteDurably(spool.Entry{ID: spooledID, Uptime: spool.ReadUptime()}))
 		}

@@ -159,10 +159,14 @@ func describeLocationRecord(t *testing.T, recordPath string) string {
 	require.NoError(t, found.RecordError)
 	record := found.Record
 	require.NotZero(t, record.StateID)
-	return fmt.Sprint([]any{
+	fields := []any{
 		record.StateID, record.MarkerBirth, record.ResolvedPath, record.MountPoint, record.DirectoryBirth,
 		record.StartSequence, record.MinSequence, record.IsPending, record.IsAdopted,
-	})
+	}
+	if record.DiskHash != 0 {
+		fields = append(fields, record.DiskHash)
+	}
+	return fmt.Sprint(fields)
 }
 
 func getRecordPath(fixtureDirectory, hostName string) string {
