@@ -14,6 +14,6 @@
 
 **Cost.** In a migrated cluster, `check` accepts a virtual IP on two hosts if it has a static reservation of its own.
 
-**Still open.** Without the mark, the owner's `leave` is refused (`TestOwnerOfASharedGatewayLeavesBelowClusterVersion4` is expected to fail). The attempt to allow it gave a duplicate: [N314](n314-leave-frees-virtual-ip.md). An older owner cannot refuse a request for the address. The raise to version 4 ends the refusal, if a host that saw the allocation has not restarted since (`TestOwnerOfAGatewayThatWasReleasedBeforeTheRaiseLeaves`). Cluster version 1 has no reservations, so there a released gateway also blocks `reclaim` and `recover`, as 3 of 6,000 schedules showed. `recover` needs a later version, and the raise does not end that refusal: `TestSharedGatewayReleasedAtClusterVersion1DoesNotBlockRecover` is expected to fail. The same steps pass in a cluster that was founded at version 4.
+**Still open.** Without the mark, the owner's `leave` is refused. The attempt to allow it gave a duplicate: [N314](n314-leave-frees-virtual-ip.md). An older owner cannot refuse a request for the address. The raise to version 4 ends the refusal, if a host that saw the allocation has not restarted since. Cluster version 1 has no reservations, so there a released gateway also blocks `reclaim` and `recover`, as 3 of 6,000 schedules showed. `recover` needs a later version, and the raise does not end that refusal. The same steps pass in a cluster that was founded at version 4.
 
-**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](../minimum-cluster-version.md)). What remains is a gateway whose allocation was released below that version, so that its reservation has no mark (`TestOwnerOfAGatewayThatWasReleasedBelowVersion4Leaves`).
+**Narrowed.** No cluster runs below version 4 now ([minimum cluster version](../minimum-cluster-version.md)). What remains is a gateway whose allocation was released below that version, so that its reservation has no mark. It blocks `leave` until `reserve --shared`, for the reason that [N411](n411-shared-gateway-without-an-answer.md) gives. `TestOwnerOfAGatewayThatWasReleasedBelowVersion4LeavesOnceItIsReservedAsShared` has the expected failure and that workaround.

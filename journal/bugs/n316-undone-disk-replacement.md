@@ -16,7 +16,7 @@
 
 **After a rollback.** Another model found that an older release's changes on the new disk outdated nothing. Its cut-off host reissued 5 addresses from the first disk. The record now also holds the sequence of the adoption. The daemon refuses a copy that ends no later, but `adopt-state` accepts it, so undoing the replacement costs that one command. `TestDiskThatAnAdoptionHasReplacedNeedsItsOwnAdoption` covers both.
 
-**Why the rest stays.** The daemon can also move its state to a new disk by itself, from the mirror. If an older release makes the first change there, the first disk and the record equal those after a temporary mount. That host must boot without an operator ([N195](n195-temporary-mount.md)). The same holds if an older release has adopted the copy. `TestBootWithTheReplacedDiskWaitsAfterAnOlderReleaseHasUsedTheNewOne` is expected to fail.
+**Why the rest stays.** The daemon can also move its state to a new disk by itself, from the mirror. If an older release makes the first change there, the first disk and the record equal those after a temporary mount. That host must boot without an operator ([N195](n195-temporary-mount.md)). The same holds if an older release has adopted the copy. That case had an expected failure. Its test is now `TestReplacedDiskNeedsAConfirmationAfterAnOlderReleaseHasUsedTheNewOne`.
 
 **Since then.** [The location record](../location-record.md) has the same two steps, and the same remainder after a rollback.
 

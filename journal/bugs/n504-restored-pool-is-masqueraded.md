@@ -13,3 +13,5 @@
 **Test.** `TestReversedTransitionOfARangeKeepsItsMasquerading`.
 
 **Cost.** One field in the plan and one in its change. The bug remains until the cluster version is raised.
+
+**Open below version 6.** The plan has no such field there. `TestRestoredPoolIsNotMasqueradedBelowVersion6` is the expected failure.

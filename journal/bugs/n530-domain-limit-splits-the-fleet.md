@@ -35,3 +35,5 @@ The tester's script waits for a site to be refused, which retired sites no longe
 **Tests.** `replica/domainlimit_test.go` merges from both sides at versions 5 and 6. `TestSiteBeyondTheLimitGetsNoDomainAndAnExplanation` covers the founder, and `pullstate_test.go` the link.
 
 **Cost.** A retired site's empty domain stays in every replica and in each link's summary, now without a bound.
+
+**Open below version 6.** A retired site still counts there. `TestRetiredSiteStopsCountingFromVersion6` has the expected failure.

@@ -10,4 +10,6 @@
 
 **Test.** `TestUpgradeOutdatesTheSourceOfAnEarlierBlockLevelCopy`, and the mutation `upgraded-block-copy-keeps-marker`.
 
-**Cost.** On a disk with a serial, the first start after the upgrade rewrites the state file, and the record is written twice. A snapshot of only the data disk from before the upgrade then needs `reset --disk-lost`. Disks without a serial stay unprotected.
+**Cost.** On a disk with a serial, the first start after the upgrade rewrites the state file, and the record is written twice. A snapshot of only the data disk from before the upgrade then needs `reset --disk-lost`.
+
+**Still open.** Without serials, both disks show the same bytes and identity, so the boot cannot tell the former disk from the one in use. It counts as a snapshot, which only peers can detect. `TestBootWithTheSourceOfABlockLevelCopyIsRefusedWithoutSerials` is the expected failure.

@@ -8,6 +8,8 @@
 
 **Fix.** A DEL with published ports and without an allocation removes portmap's rules for the addresses that both the pod's interface and the runtime's cached result for that container have. Either alone could by now be another container's.
 
-**Cost.** One listing of the cache in such a DEL. If the namespace is gone before the DEL, the rule stays until the next boot.
+**Cost.** One listing of the cache in such a DEL.
 
 **Test.** `TestDeleteRemovesThePortMappingsOfTheContainersEarlierNetwork`.
+
+**Still open.** If the namespace is gone before the DEL, only the cached result names the address, which may be another container's by then. So the rule stays until the next boot. `TestDeleteWithoutANamespaceRemovesThePortMappingsOfTheEarlierNetwork` is the expected failure.

@@ -10,6 +10,6 @@
 
 **Not built.** Letting only the higher node return would have left the truncation. Returning only fragments that fit a trial batch would have ended all large returns of an idle site.
 
-**Test.** `TestIdleHostMakesNoFurtherReturnAfterASlowExport` counts 1 return, and 23 without the fix. Both seeds pass.
+**Test.** `TestIdleHostMakesNoFurtherReturnAfterASlowExport` counts 1 return, and 23 without the fix. Both seeds pass, and `TestReturnsBetweenSlowSitesEnd` replays the first.
 
 **Cost.** An idle host whose return has met a split or a slow disk keeps its other fragments of other sites' ranges until one of its containers starts or ends. They stay usable.

@@ -8,6 +8,6 @@
 
 **Fix.** An epoch of any domain resumes the requests (`resumeDrainRequests`).
 
-**Test.** `TestDrainedSiteBorrowsAHostAsSoonAsItsDrainIsCanceled`, which needs no particular seed.
+**Test.** `TestDrainedSiteBorrowsAHostAsSoonAsItsDrainIsCanceled`, which needs no particular seed. `TestDrainedSiteGivesUpItsVotesAfterACanceledDrain` replays the first two seeds.
 
 **Cost.** A drained host reads each domain's voters once per epoch.

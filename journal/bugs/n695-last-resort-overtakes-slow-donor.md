@@ -10,7 +10,7 @@ The same false proof made a [starved host](../starved-deadline.md) conclude that
 
 **Fix.** A last resort also spares pins while a source of the site that has reported other addresses is late with an answer, for up to 3 s. A root tells the other roots with the flag that it uses for exports.
 
-**Failed attempts.** A host that had just been cut off took its peers for slow donors, and refused beside its own pinned address (`TestPinnedAddressIsReusedLast`). So an answer is late only if another peer has been heard from since the order.
+**Failed attempts.** A host that had just been cut off took its peers for slow donors, and refused beside its own pinned address (`TestPinnedAddressIsReusedLast`). So an answer is late only if another peer has been heard from since the order. That leaves [N716](n716-only-peer-is-slow.md) open.
 
 At first the flag ended with the site's count of pins, which a last resort debits even if it spares them. The next order then took the pin. The flag now lasts until the wait ends.
 

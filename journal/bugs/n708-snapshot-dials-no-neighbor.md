@@ -8,4 +8,4 @@
 
 **Why it is open.** Every member would need that record, which is a new replicated fact. That was not tried. Waiting 10 minutes between the last upgrade and the raise avoids the case, because the snapshot is then too old to serve unconfirmed.
 
-**Test.** The known issues list it under N478, whose expected failure has the same refusal without a record. No test has the joins.
+**Test.** `TestOldDiskIsSupersededAfterHostsHaveJoined` is an expected failure of N478, on simulated overlays: after 60 joins, no peer names a clone to the old disk. Its control has no joins.

@@ -14,8 +14,8 @@
 
 **Failed attempt.** The agent refused 1.1.0 for every runtime that is not known to have it. That stopped the bad rollout, but a node that reported any other runtime then never became ready with 1.1.0, even if that runtime supports it. A working fleet could not have upgraded.
 
-**Fourth fix.** CRI-O before 1.30 is older than CNI 1.1.0, which was released in April 2024. The agent refuses that version there, unless the node's configuration has it already. No CRI-O was run. The tests are `TestNetworkConfigMustSuitTheRuntime` and `TestOutdatedCRIOKeepsItsInstalledCNIVersion`.
+**Fourth fix.** CRI-O before 1.30 is older than CNI 1.1.0, which was released in April 2024. The agent refuses that version there, unless the node's configuration has it already. No CRI-O was run. The test is `TestNetworkConfigMustSuitTheRuntime`.
 
-**Fifth fix.** The CRI reports no CNI versions, and with cri-dockerd the Node names only the release of Docker, so no table can decide. The runtime now decides itself: the agent writes a `cniVersion` of 1.1.0 as `"cniVersion": "1.0.0", "cniVersions": ["1.1.0"]`. A CNI library before 1.2 ignores that list, and a later one selects 1.1.0. This replaces the fourth fix and its test. A file with a single plugin cannot offer several versions, so there 1.1.0 is refused for every runtime but containerd 2. No CRI-O or cri-dockerd was run. The test is `TestRuntimeThatLacksTheLatestCNIVersionGetsAnEarlierOne`.
+**Fifth fix.** The CRI reports no CNI versions, and with cri-dockerd the Node names only the release of Docker, so no table can decide. The runtime now decides itself: the agent writes a `cniVersion` of 1.1.0 as `"cniVersion": "1.0.0", "cniVersions": ["1.1.0"]`. A CNI library before 1.2 ignores that list, and a later one selects 1.1.0. This replaces the fourth fix. A file with a single plugin cannot offer several versions, so there 1.1.0 is refused for every runtime but containerd 2. No CRI-O or cri-dockerd was run. The test is `TestRuntimeThatLacksTheLatestCNIVersionGetsAnEarlierOne`.
 
 **Cost.** One call per plugin and upgrade.

@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"ringlet/internal/platform/netns/netnstest"
 	"ringlet/internal/runtime/cni"
+	"ringlet/internal/testing/knownbug"
 )
 
 // publishThroughChain runs mainPlugin, and then portmap as the next entry of a chain. The container's ID is hostPort.
@@ -160,23 +162,43 @@ func TestChainedPortMappingEndsWhenItsContainerGetsAnotherAddress(t *testing.T) 
 }
 
 // N604: a runtime deletes with the current configuration, so the network that has attached the container gets no DEL.
+// publishThroughEarlierNetwork attaches a container with ptp and portmap, and returns its call to Ringlet's plugin.
+func publishThroughEarlierNetwork(t *testing.T, host *host, hostPort string) pluginCall {
+	require.NoError(t, os.MkdirAll(cni.ResultDirectory, 0o700))
+	_, call := newVethContainer(t, hostPort)
+	call.fields = strings.Replace(portMappings, "8080", hostPort, 1)
+	earlier := call
+	earlier.mainPlugin, earlier.network, earlier.fields = "ptp", "earlier", ""
+	earlier.ipamField = `"ipam": {"type": "host-local", "subnet": "10.88.0.0/16"}`
+	chained, _ := host.attachContainer(earlier)
+	cached := "{" + strings.Replace(chained.fields, "prevResult", "result", 1) + `"kind": "cniCacheV1"}`
+	require.NoError(t, os.WriteFile(cni.ResultDirectory+"/earlier-"+hostPort+"-eth0", []byte(cached), 0o600))
+	chained.mainPlugin, chained.fields = "portmap", chained.fields+call.fields
+	host.attachContainer(chained)
+	return call
+}
+
+func TestDeleteWithoutANamespaceRemovesThePortMappingsOfTheEarlierNetwork(t *testing.T) {
+	runIsolated(t, nil, func() {
+		host := startSingleHost(t, fleetBlock)
+		call := publishThroughEarlierNetwork(t, host, "8081")
+		require.Contains(t, listNATRules(t), "--dport 8081 -j DNAT")
+		call.namespacePath = ""
+		host.deleteContainer(call)
+		var violation error
+		if strings.Contains(listNATRules(t), "--dport 8081") {
+			violation = errors.New("the mapping of port 8081 remains after the DEL")
+		}
+		knownbug.ExpectFailure(t, "N604", violation, "remains after the DEL")
+	})
+}
+
 func TestDeleteRemovesThePortMappingsOfTheContainersEarlierNetwork(t *testing.T) {
 	runIsolated(t, nil, func() {
 		host := startSingleHost(t, fleetBlock)
-		require.NoError(t, os.MkdirAll(cni.ResultDirectory, 0o700))
 		calls := map[string]pluginCall{}
 		for _, hostPort := range []string{"8081", "8082"} {
-			_, call := newVethContainer(t, hostPort)
-			call.fields = strings.Replace(portMappings, "8080", hostPort, 1)
-			calls[hostPort] = call
-			earlier := call
-			earlier.mainPlugin, earlier.network, earlier.fields = "ptp", "earlier", ""
-			earlier.ipamField = `"ipam": {"type": "host-local", "subnet": "10.88.0.0/16"}`
-			chained, _ := host.attachContainer(earlier)
-			cached := "{" + strings.Replace(chained.fields, "prevResult", "result", 1) + `"kind": "cniCacheV1"}`
-			require.NoError(t, os.WriteFile(cni.ResultDirectory+"/earlier-"+hostPort+"-eth0", []byte(cached), 0o600))
-			chained.mainPlugin, chained.fields = "portmap", chained.fields+call.fields
-			host.attachContainer(chained)
+			calls[hostPort] = publishThroughEarlierNetwork(t, host, hostPort)
 		}
 
 		withReusedPath := calls["8081"]

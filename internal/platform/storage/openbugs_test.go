@@ -66,3 +66,21 @@ func TestCommitRepairsAnOverwriteThatKeepsTheChangeTime(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "N15", violation, "the outcome is set_aside: state file is corrupt")
 }
+
+func TestBootWithTheSourceOfABlockLevelCopyIsRefusedWithoutSerials(t *testing.T) {
+	host := startBlockCopyHost(t, "")
+	host.rebootMachine()
+	host.switchDisk(1, "")
+	host.openStore(IntactWithoutMirror)
+	host.saveEntries(1)
+	host.rebootMachine()
+	host.switchDisk(0, "")
+	store, recovery, err := Open(host.options)
+	var violation error
+	if !errors.Is(err, ErrUnmounted) {
+		require.NoError(t, err)
+		defer killStore(store)
+		violation = fmt.Errorf("the outdated disk is opened as %s, with %d of %d entries", recovery.Outcome, len(replayEntries(t, store)), len(host.expected))
+	}
+	knownbug.ExpectFailure(t, "N597", violation, "with 3 of 4 entries")
+}

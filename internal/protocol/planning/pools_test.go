@@ -1,6 +1,7 @@
 package planning_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"ringlet/internal/core/allocator"
 	"ringlet/internal/core/block"
 	"ringlet/internal/core/replica"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -204,4 +206,19 @@ func TestAdditionForAnEarlierRevisionRestoresNoRemovedPool(t *testing.T) {
 		require.Empty(t, a[0].Node.Replica.Plan().Pools)
 		require.NoError(t, paused.RequestPoolAddition(newAddition()).Wait().Err)
 	}
+}
+
+func TestRestoredPoolIsNotMasqueradedBelowVersion6(t *testing.T) {
+	cluster, a, b := startSites(t, replica.Version5)
+	require.NoError(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err)
+	require.NoError(t, b[2].ClaimFrom(poolName, poolOffset).Wait().Err)
+	cluster.Isolate(b[2])
+	require.Error(t, a[0].RemovePool(poolName).Wait().Err)
+	require.NotEmpty(t, a[1].Node.Replica.Plan().ListUnmasqueradedPrefixes())
+	require.ErrorContains(t, a[0].AddPool(poolName, poolCIDR, "").Wait().Err, "is pending")
+	var violation error
+	if len(a[1].Node.Replica.Plan().ListUnmasqueradedPrefixes()) == 0 {
+		violation = errors.New("the pool's running container is masqueraded")
+	}
+	knownbug.ExpectFailure(t, "N504", violation, "is masqueraded")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ringlet/internal/protocol/refill/refilltest"
+	"ringlet/internal/testing/knownbug"
 	"ringlet/internal/testing/simulator"
 )
 
@@ -41,6 +42,25 @@ func TestBurstLeavesAPinnedAddressWhileASlowDonorHasOthers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An answer counts as late only if another peer has been heard from, so the host concludes that it is cut off.
+func TestBurstLeavesAPinnedAddressWhileTheOnlyPeerIsSlow(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for _, isDonorStalled := range []bool{false, true} {
+		cluster, donor, holder := startWithOneDonor(t, 0, 2)
+		cluster.RunFor(5 * time.Millisecond)
+		if isDonorStalled {
+			donor.Stall(time.Second)
+		}
+		require.Positive(t, holder.AllocateMany(5))
+		if holder.Node.Allocator.Counts().Pinned == 0 {
+			require.True(t, isDonorStalled)
+			violation = fmt.Errorf("a start got the pinned address, although %s has free addresses", donor)
+		}
+	}
+	knownbug.ExpectFailure(t, "N716", violation, "a start got the pinned address")
 }
 
 func TestPausedDonorProtectsAPinnedAddressOnlyForAFewSeconds(t *testing.T) {

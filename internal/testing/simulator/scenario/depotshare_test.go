@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -51,6 +50,7 @@ func TestCutOffDepotCanAllocateMostOfAnEvenShare(t *testing.T) {
 // The bug is open while any seed has a refusal.
 func TestReconnectedDepotServesItsStarts(t *testing.T) {
 	const interval, reconnectTime = 200 * time.Millisecond, 1400 * time.Millisecond
+	const expectedMessage = "the host has no free address"
 	var violation error
 	runScript(t, simulator.Options{CIDR: "10.32.0.0/19", IsLarge: true, InterSiteDelay: 20 * time.Millisecond}, func(s *script) {
 		hubHosts := slices.Concat(s.AddHosts("a", 15), s.AddHosts("b", 15), s.AddHosts("c", 12))
@@ -81,8 +81,11 @@ func TestReconnectedDepotServesItsStarts(t *testing.T) {
 		s.Heal()
 		startContainers(reconnectTime)
 		for _, call := range startContainers(4 * time.Second) {
-			violation = cmp.Or(violation, call.Wait().Err)
+			if err := call.Wait().Err; err != nil {
+				s.ErrorContains(err, expectedMessage)
+				violation = err
+			}
 		}
 	})
-	knownbug.ExpectFailure(t, "N567", violation, "the host has no free address")
+	knownbug.ExpectFailure(t, "N567", violation, expectedMessage)
 }

@@ -82,7 +82,9 @@ func TestOwnerOfAGatewayThatWasReleasedBelowVersion4LeavesOnceItIsReservedAsShar
 		s.MigrateFrom(replica.Version3)
 		hosts[2].Kernel.HostAddresses.Add(gateway)
 		s.RunFor(5 * time.Minute)
-		s.ErrorIs(hosts[1].Leave().Wait().Err, node.ErrHasAllocations)
+		refusal := hosts[1].Leave().Wait().Err
+		knownbug.ExpectFailure(t, "N292", refusal, node.ErrHasAllocations.Error())
+		s.ErrorIs(refusal, node.ErrHasAllocations)
 		s.reserveShared(hosts[2], gateway)
 		s.NoError(hosts[1].Leave().Wait().Err)
 		s.ErrorIs(hosts[0].Claim(gateway).Wait().Err, allocator.ErrAddressInUse)

@@ -15,3 +15,15 @@ func TestParentFillsNoBackgroundOrderFromTheRecipientsOwnSite(t *testing.T) {
 func TestSlowSiteBorrowsAThirdVoter(t *testing.T) {
 	require.NoError(t, Run(950154527, nil).Err)
 }
+
+// N684: beside a slow disk, two sites returned fragments to each other for minutes.
+func TestReturnsBetweenSlowSitesEnd(t *testing.T) {
+	require.NoError(t, Run(920038912, nil).Err)
+}
+
+// N687: a drained site kept its votes after another site's drain was canceled.
+func TestDrainedSiteGivesUpItsVotesAfterACanceledDrain(t *testing.T) {
+	for _, seed := range []uint64{940039273, 950105681} {
+		require.NoError(t, Run(seed, nil).Err, "seed %d", seed)
+	}
+}
