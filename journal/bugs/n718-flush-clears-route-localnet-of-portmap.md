@@ -1,4 +1,4 @@
-# N718: after a firewall reload, a chained `portmap`'s port does not answer on 127.0.0.1 (open, part of N709)
+# N718: after a firewall reload, a chained `portmap`'s port does not answer on 127.0.0.1 (open)
 
 **Found by.** A tester (a model), on real daemons, in 3 of 3 runs. It follows from N492's fix; commit 6a547762 does not have it.
 
@@ -8,4 +8,4 @@
 
 **Why it is open.** Leaving the setting on during a flush is N492. Setting it again when such a rule returns was not tried.
 
-**Test.** The known issues list it under N709. No test has the flush.
+**Test.** `TestLoopbackClientOfAChainedPortmapAfterAFirewallReload` is the expected failure, and also tests the workaround.

@@ -48,6 +48,28 @@ func TestDaemonKeepsTheRouteLocalnetOfAChainedPortmap(t *testing.T) {
 	})
 }
 
+func TestLoopbackClientOfAChainedPortmapAfterAFirewallReload(t *testing.T) {
+	runIsolated(t, []string{"nft"}, func() {
+		createUplink(t)
+		host := startSingleHost(t, fleetBlock)
+		container, call := newVethContainer(t, "server")
+		call.fields = portMappings
+		chained, _ := host.attachContainer(call)
+		chained.mainPlugin = "portmap"
+		host.attachContainer(chained)
+		serveSourceAddress(t, container)
+
+		runCommand(t, "sh", "-ec", "iptables-save >/run/saved.rules; iptables -t nat -F; nft flush ruleset")
+		waitForSuccess(t, "nft", "list", "chain", "ip", "ringlet_hostports", "guard_loopback")
+		waitForSuccess(t, "sh", "-c", "! grep -q 1 /proc/sys/net/ipv4/conf/*/route_localnet")
+		runCommand(t, "iptables-restore", "/run/saved.rules")
+		waitForSuccess(t, formatSourceRequest(uplinkAddress+":8080")...)
+		knownbug.ExpectFailure(t, "N718", requestLoopbackPort(), "no reply on 127.0.0.1")
+		runCommand(t, "busybox", "sysctl", "-w", "net.ipv4.conf.all.route_localnet=1")
+		waitForSuccess(t, formatSourceRequest("127.0.0.1:8080")...)
+	})
+}
+
 func TestForeignTranslationOfALoopbackClientMayTakeASourceThatIsNotLocal(t *testing.T) {
 	runIsolated(t, []string{"nft"}, func() {
 		const translatedSource, remoteAddress = "203.0.113.9", "203.0.113.1"
