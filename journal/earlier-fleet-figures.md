@@ -97,6 +97,18 @@ Was that a regression against d25c0967, which had no needless refusal on another
 
 Those three runs used a seed on which we had tuned, and no host without a fault refused a start. On the fresh seed 9417, three runs refused 401, 1,935 and 241 starts; **the second had 254 needless refusals, after up to 2.5 s**. One run of 4c224661 had 23,234. The burst saturates the one machine. Where other tenants took part of that time, [two of three runs](#a-mass-failure-during-a-burst) had **1,106 and 2,124 needless refusals, after up to 3.1 s**.
 
+### During the development of cluster version 6
+
+| Measure | 36 machines, commit f6da04c7 | One machine, commit 7fbf2212 | Target |
+|---|---|---|---|
+| Refusals | 0 | 0, 0, 0 | 0 |
+| Starts that were served after over 2 s | | 0, **22, 474** | 0 |
+| Starved on hosts without a fault, % | 0.15 | | ≤ 0.5 on 36 machines |
+| A record to the last host, median, s | | 0.192, **0.213, 0.219** | ≤ 0.2 |
+| Agreement after the heal, s | 0.65 | 0.79, 0.05, 0.02, on 1a9b86d6 | ≤ 10 |
+| Mean CPU per daemon, % of a core | 2.6 | **0.71, 0.67, 0.75** | ≤ 0.6 on one machine |
+| Frames per host and second | 27 | **19.4, 20.2, 19.4**, on 1a9b86d6 | ≤ 15 on one machine |
+
 ## Under faults
 
 The preset `release-check` upgrades the fleet under load. It then adds a mass failure, splits, frozen disks and real power losses, and demands 108% of the block before a second block is added. At the end every machine loses power at once. **Both runs on 1,800 daemons broke the refusal promise.** They used [an earlier commit](#method).
@@ -127,6 +139,33 @@ On one machine, a power loss is only a kill and a restart, and no disk is frozen
 **The second run missed the limit of 2 s.** Its virtual machine had to wait for its processors, and had under 5% idle time for 12 s.
 
 One run with 1,800 daemons on that machine had 100,024 refusals, of which **61,556 were needless and the slowest took 6.8 s**. **Agreement took 51, 24 and 53 s.** A `leave` failed, and 3 of 112 departed hosts still owned space at the end. The verdict `daemon_health` had 33 violations, such as an upgraded daemon that did not answer in time. Under 5% of the processor time was idle for 217 of 528 s.
+
+### With 1,800 daemons, shortly before commit 6a547762
+
+The preset `release-check` upgrades 1,800 daemons from 4c224661 under load, through a split. It then adds a mass failure and more splits, and demands 108% of the block before a second block is added. At the end every host reboots at once. **On one machine it saturates the processors, and breaks the promises of refusal and convergence.**
+
+| Measure | One run, commit 3f554ea0 | Target |
+|---|---|---|
+| Duplicates; losses | 0 of 1.3 million addresses; 0 in 3.2 million checks | 0 |
+| Refusals; of those, needless | 126,860; **14,795** | 0 needless |
+| Slowest refusal, s | **11.1** | < 2 |
+| Agreement after each heal, s | **60, 12**, 2.8 | ≤ 10 |
+| Departed hosts that still own addresses | **3** of 112 | 0 |
+| Violations of `daemon_health`, such as a request or a command that timed out | **129** | 0 |
+| Idle time; steal time, % | 7; 22 | |
+
+[The journal](overload-at-1800.md) has the causes.
+
+The command was `release-check --seed 9306 --old-ringlet OLD/bin/ringlet`.
+
+## Repeated bursts, and starved daemons
+
+| Preset, on one machine | Measure | Runs | Target |
+|---|---|---|---|
+| `waves-75`, commit 7b2db38a: eight bursts among 1,800 hosts, at up to 75% full | Needless refusals | **1,311**, 0, 0 | 0 |
+| | Mean CIDRs per host | 39.2, 39.4, 39.7 | ≤ 40 |
+
+Where test suites had the higher priority and starved the daemons, a run of `fleet` on 40fa8bac **refused 1,435 starts needlessly, after up to 14 s**. The first run of `waves-75` lost a tenth of its processor time to steal.
 
 ## A lost site
 
