@@ -73,6 +73,16 @@ func TestCheckIsIncompleteIfADifferingHostLosesItsSnapshot(t *testing.T) {
 	require.Equal(t, []api.Host{lagging.self.Host}, result.Unreached)
 }
 
+func TestCheckIsIncompleteIfADifferingHostFallsSilent(t *testing.T) {
+	fleet := newTestFleet(t)
+	differing := fleet.hosts[4]
+	differing.mergeGrant(40000, differing.id)
+	fleet.scheduler.AfterFunc(convergenceTimeout/3, func() { differing.isDown = true })
+	result := runOperation(fleet, fleet.hosts[0].Check)
+	require.False(t, result.HasPassed)
+	require.Equal(t, []api.Host{differing.self.Host}, result.Unreached)
+}
+
 func checkDuringPlanChange(t *testing.T, change block.Change) error {
 	fleet, _ := newLaggingFleet(t, time.Second)
 	next, err := fleet.hosts[0].state.Plan().Apply(change)
