@@ -61,6 +61,10 @@ func (r *run) runOperatorCommands() {
 	r.releaseAfterRefusal()
 	r.confirmLastMembers()
 	if host := r.drawHost(); host.IsRunning() && r.needsRecovery(host) {
+		// An unconfirmed host refuses the command, so the runbook selects one that serves.
+		if serving := r.FilterHosts((*simulator.Host).IsServing); host.Node.State() == node.Unconfirmed && len(serving) > 0 {
+			host = serving[0]
+		}
 		r.startRecovery(host, operatorInterval)
 	}
 	if serving := r.FilterHosts((*simulator.Host).IsServing); len(serving) > 0 {

@@ -27,3 +27,8 @@ func TestDrainedSiteGivesUpItsVotesAfterACanceledDrain(t *testing.T) {
 		require.NoError(t, Run(seed, nil).Err, "seed %d", seed)
 	}
 }
+
+// N721: of three survivors, two are unconfirmed and refuse recover.
+func TestRecoveryOnTheOnlyServingHostConfirmsTheOthers(t *testing.T) {
+	require.NoError(t, Run(970087597, nil).Err)
+}
